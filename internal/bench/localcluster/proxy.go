@@ -15,7 +15,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
-// ProxyOptions configures a Proxy. All fields but CertificateDirectory are required.
+// ProxyOptions configures a Proxy. All fields but CertificateDirectory and ExtraArguments are required.
 type ProxyOptions struct {
 	// Binary is the zephyr executable.
 	Binary string
@@ -25,6 +25,8 @@ type ProxyOptions struct {
 	Endpoints []string
 	// CertificateDirectory holds the certificates of the proxy and client roles. Empty means plaintext.
 	CertificateDirectory string
+	// ExtraArguments are appended to the command.
+	ExtraArguments []string
 }
 
 // Proxy is a "zephyr proxy" on loopback ports and on the CPUs of this program.
@@ -70,7 +72,7 @@ func (p *Proxy) Restart(ctx context.Context) error {
 		p.options.Binary, "proxy", "--listen=" + p.Address, "--http-listen=" + p.HTTPAddress,
 		"--endpoints=" + strings.Join(p.options.Endpoints, ","), security,
 	}
-	if err := p.Start("proxy", command, os.Environ()); err != nil {
+	if err := p.Start("proxy", append(command, p.options.ExtraArguments...), os.Environ()); err != nil {
 		return err
 	}
 	return p.waitUntilReady(ctx)
