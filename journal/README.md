@@ -419,6 +419,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Quarantined data blocked a rebuild just above the reserve](bugs/quarantine-blocks-rebuild.md)
 - [A quiet account's calls expire in a Go client that carries a flood](bugs/quiet-account-waits-for-credit.md)
 - [The race detector crashed in a test of the admin service](bugs/race-detector-crashes-in-bubble.md)
+- [A range with hundreds of reads could show no load](bugs/range-with-few-reads-has-no-load.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
 - [Caches stayed ready while ranges failed through them](bugs/ready-cache-fails-ranges.md)
 - [The rebuild of a store with thousands of ranges slows down](bugs/rebuild-cost-grows-with-ranges.md)

@@ -39,7 +39,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 
 	// The request path.
 	s.disk = newDiskMonitor(s.resources, s.peers, func() int { return s.compactor.countTombstoneBytes() })
-	s.load = newLoadMonitor(s.resources, s.reporter, s.disk)
+	s.load = newLoadMonitor(s.resources, s.reporter, s.disk, s.peers)
 	s.log = newLogWriter(s.resources, s.peers, &batching.Rounds{}, data.Log, data.BootPosition)
 	s.proposer = newProposer(s.resources, s.disk, s.load, s.log, s.isHealthy)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{

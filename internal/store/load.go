@@ -7,6 +7,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/store/readpath"
 )
 
 const (
@@ -40,11 +42,15 @@ type rangeLoad struct {
 	startedAt time.Duration
 }
 
-// loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
+// loadMonitor measures the ranges that this store leads, and splits those that are hot or large. It passes the reads of
+// the other ranges to their leaders.
 type loadMonitor struct {
 	*resources
 	reporter *reporter
 	changes  changeMonitor
+	peers    *liveness.Tracker
+	// followerReads collects the reads of the ranges that other stores lead.
+	followerReads *readpath.LoadSampler
 
 	// totalUsage is the recent usage of all stores, or nil if it is unknown.
 	totalUsage *wire.CellUsage
@@ -59,11 +65,13 @@ type loadMonitor struct {
 	inherited, olderInherited map[uint64]rangeLoad
 }
 
-func newLoadMonitor(shared *resources, reporter *reporter, disk *diskMonitor) *loadMonitor {
-	return &loadMonitor{
+func newLoadMonitor(shared *resources, reporter *reporter, disk *diskMonitor, peers *liveness.Tracker) *loadMonitor {
+	m := &loadMonitor{
 		resources: shared, reporter: reporter, changes: changeMonitor{resources: shared, reporter: reporter, disk: disk},
-		lastEvaluatedAt: shared.loop.Now(), inherited: map[uint64]rangeLoad{},
+		peers: peers, lastEvaluatedAt: shared.loop.Now(), inherited: map[uint64]rangeLoad{},
 	}
+	m.followerReads = readpath.NewLoadSampler(shared.loop, m.sendToLeaders)
+	return m
 }
 
 func (m *loadMonitor) startTracking(l *leadership) {
@@ -108,19 +116,37 @@ func (m *loadMonitor) recordWrite(l *leadership, key []byte) {
 	m.markResized(l)
 }
 
-// recordRead ignores a follower's reads, for which l is nil.
-func (m *loadMonitor) recordRead(l *leadership, key []byte, cost int) {
-	if l != nil {
-		l.load.tracker.RecordRead(key, cost)
-		m.markActive(l)
+// recordRead is readpath.Config.OnLoad.
+func (m *loadMonitor) recordRead(rangeID uint64, key []byte, cost int, isShared bool) {
+	switch r := m.replicas.get(rangeID); {
+	case r == nil:
+	case r.leader == nil:
+		m.followerReads.Record(rangeID, key, cost)
+	default:
+		r.leader.load.tracker.RecordRead(key, cost, isShared)
+		m.markActive(r.leader)
 	}
 }
 
-// recordScan is like recordRead. The leader serves only its share of the scans, so each stands for one per replica.
-func (m *loadMonitor) recordScan(l *leadership, startKey []byte, cost int) {
-	if l != nil {
-		l.load.tracker.RecordScan(startKey, cost*len(l.replica.GetDescriptor().Replicas))
-		m.markActive(l)
+// sendToLeaders drops the samples of a range whose leader is unknown or down.
+func (m *loadMonitor) sendToLeaders(samples []*wire.ReadSample) {
+	for _, sample := range samples {
+		switch r := m.replicas.get(sample.RangeId); {
+		case r == nil:
+		case r.leader == nil:
+			m.peers.SendReadSample(r.GetRoute().LeaderStoreId, sample)
+		default:
+			m.recordRead(sample.RangeId, sample.Key, int(sample.Cost), true)
+		}
+	}
+}
+
+// recordFollowerSamples forwards nothing, because two stores can each take the other for the leader.
+func (m *loadMonitor) recordFollowerSamples(samples []*wire.ReadSample) {
+	for _, sample := range samples {
+		if r := m.replicas.get(sample.RangeId); r != nil && r.leader != nil {
+			m.recordRead(sample.RangeId, sample.Key, int(sample.Cost), true)
+		}
 	}
 }
 

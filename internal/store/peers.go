@@ -25,6 +25,9 @@ func (s *Store) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 	if hasEntries {
 		s.log.finishEntriesOf(batch.From.Id)
 	}
+	if batch.ToStoreId == s.self.Id {
+		s.load.recordFollowerSamples(batch.ReadSamples)
+	}
 }
 
 // copyHeartbeat returns nil for nil, or a copy that aliases no frame. The peer keeps it, and would otherwise keep the

@@ -29,7 +29,7 @@ func newReadServer(shared *resources, readIndexBatcher *readIndexBatcher, applie
 	s.source = readpath.NewSource(readpath.Config{
 		Loop: s.loop, Engine: s.engine, Machine: s.machine, WorkerCount: s.config.WorkerCount,
 		MaxLookupBytes: getMaxLookupBytes(memoryBytes), MaxPageBytes: getMaxPageBytes(memoryBytes), PageCacheBytes: getPageCacheBytes(memoryBytes),
-		OnWait: s.expediteApply, OnLoad: s.recordLoad,
+		OnWait: s.expediteApply, OnLoad: load.recordRead,
 		CountShed: s.metrics.countShed, Reads: s.metrics.reads, Errors: s.metrics.readErrors, Logger: s.logger,
 	})
 	s.reader, s.onDone = s.source.NewReader(s.loop), s.reply
@@ -111,16 +111,5 @@ func (s *readServer) expediteApply(rangeID, index uint64) {
 	if r := s.replicas.get(rangeID); r != nil && r.CanRead() {
 		r.execute(r.AwaitCommit(index))
 		s.applier.schedule(r)
-	}
-}
-
-// recordLoad is readpath.Config.OnLoad.
-func (s *readServer) recordLoad(rangeID uint64, key []byte, cost int, isShared bool) {
-	switch r := s.replicas.get(rangeID); {
-	case r == nil:
-	case isShared:
-		s.load.recordScan(r.leader, key, cost)
-	default:
-		s.load.recordRead(r.leader, key, cost)
 	}
 }

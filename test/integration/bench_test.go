@@ -56,8 +56,7 @@ func TestBenchChecksEveryInterface(t *testing.T) {
 }
 
 func TestBenchSpreadsKeysOverRanges(t *testing.T) {
-	// Without their exemption, all ranges would merge within the run. Local reads count toward a range's load only by
-	// samples, so --rate must give several samples to a range that has no writes.
+	// Without their exemption, all ranges would merge within the run. One of them has reads and no writes.
 	for _, cellCount := range []int{1, 2} {
 		result := runBench(t, strings.Fields(fmt.Sprintf("--local --cells %d --node-flag store:--merge-delay=100ms ", cellCount)+
 			"--node-flag store:--merge-max-rate=100000 --no-load-splits --ranges 12 --limits loaded-fleet "+
@@ -67,7 +66,6 @@ func TestBenchSpreadsKeysOverRanges(t *testing.T) {
 		require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)
 		require.Equal(t, cellCount, result.Cluster.CellCount)
 		require.Equal(t, map[string]int{"store": 3 * cellCount, "witness": 3 * cellCount, "cache": 3 * cellCount}, result.Cluster.NodeCounts)
-		require.Len(t, result.Cluster.Versions, 1)
 		require.Len(t, result.Cluster.Versions, 1)
 		require.Positive(t, result.NetworkBytesPerOperation)
 	}

@@ -105,25 +105,3 @@ func TestKnownBugStatusCountsAVoterThatNeedsASnapshotAsAReplica(t *testing.T) {
 		require.Equal(t, isFlood, isBehind && !isReported)
 	})
 }
-
-// See journal/bugs/follower-reads-are-no-load.md.
-func TestKnownBugReadsOfAFollowerDoNotCountAsLoad(t *testing.T) {
-	const readsPerSecond = 1000
-	runWithAndWithoutTrigger(t, func(t *testing.T, readsFollower bool) {
-		s := newScenario(t, simulation.Options{})
-		s.putValue(leftKey)
-		s.RunFor(settleDelay)
-		target, follower, _ := s.getReplicas(leftKey)
-		if readsFollower {
-			target = follower
-		}
-		reader := &tenant{peer: rpc.NewPeer(s.process, target.Address), rate: readsPerSecond, newRequest: func(int) *wire.Message {
-			return newReadRequest(s.getRoute(leftKey).Range, leftKey)
-		}}
-		s.runTenants(4*time.Second, reader)
-		require.Zero(t, reader.failureCount, "%v", reader.lastFailure)
-		reportedRate := s.getRangeStatus(leftKey).ReadsPerSecond
-		t.Logf("the range has %.0f reads per second", reportedRate)
-		require.Equal(t, readsFollower, reportedRate < readsPerSecond/2)
-	})
-}

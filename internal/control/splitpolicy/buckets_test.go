@@ -23,14 +23,14 @@ func TestBusyBucketsFollowTheLoad(t *testing.T) {
 	}
 	runIntervals(func(index int) {
 		tracker.RecordWrite(keys.Encode("writer", "key"))
-		tracker.RecordRead(keys.Encode(fmt.Sprint("rare", index), "key"), 1)
+		tracker.RecordRead(keys.Encode(fmt.Sprint("rare", index), "key"), 1, false)
 		if index%100 == 0 {
-			tracker.RecordScan(keys.Encode("lister", ""), 200)
+			tracker.RecordRead(keys.Encode("lister", ""), 200, true)
 		}
 	})
 	require.Equal(t, [][]byte{[]byte("lister"), []byte("writer")}, tracker.ListBusyBuckets())
 
-	runIntervals(func(int) { tracker.RecordRead(keys.Encode("reader", "key"), 1) })
+	runIntervals(func(int) { tracker.RecordRead(keys.Encode("reader", "key"), 1, false) })
 	require.Equal(t, [][]byte{[]byte("reader")}, tracker.ListBusyBuckets())
 
 	runIntervals(func(int) {})

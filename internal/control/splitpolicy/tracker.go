@@ -92,7 +92,7 @@ func getLoads(readsPerSecond, writesPerSecond float64, environment Environment) 
 type Decision struct {
 	// The rates are smoothed, and reach exactly 0 some evaluations after the last operation.
 	ReadsPerSecond, WritesPerSecond float64
-	// ScanShare is the smoothed fraction of ReadsPerSecond that is scans.
+	// ScanShare is the smoothed fraction of ReadsPerSecond that was recorded with isShared.
 	ScanShare float64
 	// SplitKeys are ascending and strictly inside the range. They are usually empty.
 	SplitKeys [][]byte
@@ -106,7 +106,7 @@ type Decision struct {
 // samples.
 type Tracker struct {
 	reads, writes meter
-	// scans counts a part of reads, and takes no samples.
+	// scans counts the shared part of reads, and takes no samples.
 	scans   meter
 	buckets bucketCounter
 	// hotDuration is how long the load has been at least 1. The samples cover that period and the
@@ -130,16 +130,14 @@ func (t *Tracker) RecordWrite(key []byte) {
 	t.buckets.recordOperation(key, 1)
 }
 
-// RecordRead counts a read that costs as much as cost point reads. It does not retain key.
-func (t *Tracker) RecordRead(key []byte, cost int) {
+// RecordRead counts reads that cost as much as cost point reads. isShared means that their replica does not depend on
+// which one leads. It does not retain key.
+func (t *Tracker) RecordRead(key []byte, cost int, isShared bool) {
 	t.reads.recordOperation(key, cost)
 	t.buckets.recordOperation(key, cost)
-}
-
-// RecordScan is RecordRead for a read that any replica may serve.
-func (t *Tracker) RecordScan(key []byte, cost int) {
-	t.RecordRead(key, cost)
-	t.scans.count += cost
+	if isShared {
+		t.scans.count += cost
+	}
 }
 
 // Evaluate ends an interval of length elapsed. The leader calls it about every 500 ms, while the

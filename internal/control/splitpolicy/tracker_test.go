@@ -63,7 +63,7 @@ func (s *simulation) runFor(duration time.Duration, sources ...source) {
 			for range source.ratePerSecond / 1000 {
 				key := source.generateKey(s.now.Seconds() + s.random.Float64()/1000)
 				if tracker := &s.findRange(key).tracker; source.isRead {
-					tracker.RecordRead(key, 1)
+					tracker.RecordRead(key, 1, false)
 				} else {
 					tracker.RecordWrite(key)
 				}
@@ -358,7 +358,7 @@ func TestSplitKeysEndAtCharacterBoundaries(t *testing.T) {
 	var decision Decision
 	for range 2 {
 		for index := range 100 {
-			tracker.RecordRead(keys.Encode("bucket", string(rune(0x4e00+index*7919%5000))), 1143)
+			tracker.RecordRead(keys.Encode("bucket", string(rune(0x4e00+index*7919%5000))), 1143, false)
 		}
 		decision = tracker.Evaluate(evaluationInterval, d, Environment{})
 	}

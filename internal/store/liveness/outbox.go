@@ -30,6 +30,7 @@ type outbox struct {
 	// The elements of both slices beyond their lengths are nil or empty.
 	messages  []*wire.RaftMessage
 	entries   []*wire.RaftEntry
+	samples   []*wire.ReadSample
 	byteCount int
 	// bytesSincePing counts what has been sent.
 	bytesSincePing int
@@ -71,6 +72,12 @@ func (o *outbox) addNotice(notice *wire.RaftMessage) {
 	o.byteCount += messageOverheadBytes
 }
 
+// addSample takes ownership of sample.
+func (o *outbox) addSample(sample *wire.ReadSample) {
+	o.samples = append(o.samples, sample)
+	o.byteCount += messageOverheadBytes + len(sample.Key)
+}
+
 func countMessageBytes(message *wire.RaftMessage) int {
 	byteCount := messageOverheadBytes
 	for _, entry := range message.Entries {
@@ -83,13 +90,14 @@ func countMessageBytes(message *wire.RaftMessage) int {
 func (o *outbox) flush() {
 	frame, header := &o.frame, &o.batch
 	o.frame, o.body.StoreBatch = wire.Message{Body: &o.body}, header
+	header.ReadSamples, o.samples = o.samples, nil
 	firstIndex, byteCount := 0, 0
 	for index, message := range o.messages {
 		messageBytes := countMessageBytes(message)
 		if byteCount > 0 && byteCount+messageBytes > maxBatchBytes {
 			header.Messages = o.messages[firstIndex:index]
 			o.sendFrame(frame, byteCount)
-			header.Heartbeat, firstIndex, byteCount = nil, index, 0
+			header.Heartbeat, header.ReadSamples, firstIndex, byteCount = nil, nil, index, 0
 		}
 		byteCount += messageBytes
 	}

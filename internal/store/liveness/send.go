@@ -37,6 +37,14 @@ func (t *Tracker) SendNotice(storeID uint32, notice *wire.RaftMessage) {
 	}
 }
 
+// SendReadSample queues sample for the leader of its range, or drops it unless CanSend.
+func (t *Tracker) SendReadSample(storeID uint32, sample *wire.ReadSample) {
+	if t.CanSend(storeID, true) {
+		t.flusher.Schedule()
+		t.findPeer(storeID).bulk.addSample(sample)
+	}
+}
+
 // AnnounceStop tells the peers that the store accepts no more leaderships.
 func (t *Tracker) AnnounceStop() {
 	t.isStopping = true
@@ -67,7 +75,7 @@ func (t *Tracker) flush() {
 			}
 			p.control.flush()
 		}
-		if len(p.bulk.messages) > 0 {
+		if p.bulk.byteCount > 0 {
 			t.setBatchHeader(p, true)
 			p.bulk.flush()
 		}

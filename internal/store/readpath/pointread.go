@@ -44,7 +44,7 @@ func (r *Reader) ReadFromMemory(reads []PointRead, buffer *PointBuffer) {
 		}
 		read.Value = lookup.Value
 		resultCount++
-		r.load.recordInRange(read.Replica.rangeID, read.Key, 1, false)
+		r.recordLoad(read.Replica.rangeID, read.Key, 1, false)
 	}
 	r.source.config.Reads.Add(float64(resultCount))
 }

@@ -184,7 +184,7 @@ func (q *jobQueue) tryAddToJob(item *Read, wait time.Duration, jobCost int) admi
 	kind.runningCost += item.work.Cost
 	item.Call.QueueWait += wait
 	for _, key := range GetKeys(item.Request) {
-		q.reader.load.record(item, key, 1, false)
+		q.reader.recordLoad(item.replica.rangeID, key, 1, false)
 	}
 	return admission.Started
 }

@@ -29,8 +29,9 @@ type Reader struct {
 	loopBatch, spareBatch lookupBatch
 	waiting               waitSet
 	queue                 *jobQueue
-	load                  loadSampler
-	isClosed              bool
+	// load is nil on the store's loop, which reports each read.
+	load     *LoadSampler
+	isClosed bool
 }
 
 // NewReader returns a reader for loop, on which it must be called.
@@ -41,7 +42,9 @@ func (s *Source) NewReader(loop event.Loop) *Reader {
 		r.queue.startJobs()
 	})
 	r.waiting.initialize(r)
-	r.load.initialize(r)
+	if !r.isOnStoreLoop {
+		r.load = NewLoadSampler(loop, s.postSamples)
+	}
 	r.queue = newJobQueue(r)
 	return r
 }
@@ -120,7 +123,7 @@ func (r *Reader) runLoopReads() {
 			continue
 		}
 		for _, key := range item.Request.Keys {
-			r.load.record(item, key, 1, false)
+			r.recordLoad(item.replica.rangeID, key, 1, false)
 		}
 		r.finish(item)
 	}
@@ -148,10 +151,18 @@ func (r *Reader) deliverResponse(item *Read) {
 	}
 	if page := item.Response.Page; page != nil {
 		r.queue.scanCosts.recordCost(item.Request.Accounts[0], int(page.Cost))
-		r.load.record(item, item.Request.Scan.StartKey, int(page.Cost), true)
+		r.recordLoad(item.replica.rangeID, item.Request.Scan.StartKey, int(page.Cost), true)
 	}
 	item.onDone(item)
 	item.recycle()
+}
+
+func (r *Reader) recordLoad(rangeID uint64, key []byte, cost int, isShared bool) {
+	if r.isOnStoreLoop {
+		r.source.config.OnLoad(rangeID, key, cost, isShared)
+	} else {
+		r.load.Record(rangeID, key, cost)
+	}
 }
 
 func (r *Reader) shed(item *Read) {

@@ -243,6 +243,6 @@ func TestStoreLearnsTheLoadOfAnotherLoop(t *testing.T) {
 		f.startRead(false, 0)
 		f.RunFor(50 * time.Microsecond)
 	}
-	f.RunFor(2 * sampleInterval)
-	require.InEpsilon(t, readCount, f.reportedCost, 0.1)
+	f.RunFor(2 * openSampleInterval)
+	require.Equal(t, readCount, f.reportedCost)
 }

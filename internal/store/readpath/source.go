@@ -28,7 +28,7 @@ type Config struct {
 	// OnWait reports that a read waits until the replica of rangeID has applied index.
 	OnWait func(rangeID, index uint64)
 	// OnLoad reports reads at key that cost as much as cost lookups. It must not retain key. isShared means that
-	// the other replicas serve as many, and otherwise the leader would serve them all.
+	// this replica would serve them whether or not it leads.
 	OnLoad func(rangeID uint64, key []byte, cost int, isShared bool)
 	// CountShed is called on any loop, with a number of keys and scans.
 	CountShed     func(count int)
@@ -69,4 +69,13 @@ func (s *Source) FindReplica(rangeID uint64) *Replica {
 	value, _ := s.replicas.Load(rangeID)
 	found, _ := value.(*Replica)
 	return found
+}
+
+// postSamples reports samples as shared, because they are the reads of the cache beside the store.
+func (s *Source) postSamples(samples []*wire.ReadSample) {
+	s.config.Loop.Post(func() {
+		for _, sample := range samples {
+			s.config.OnLoad(sample.RangeId, sample.Key, int(sample.Cost), true)
+		}
+	})
 }

@@ -2754,11 +2754,11 @@ func (x *LinkHealth) GetStatus() HealthStatus {
 type RangeLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	// Point reads that reach the leader. A scan counts by its cost in point reads.
+	// Point reads that reach any replica. A scan counts by its cost in point reads.
 	ReadsPerSecond  float64 `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64 `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	SizeBytes       uint64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// The fraction of reads_per_second that is scans, which all replicas serve.
+	// The fraction of reads_per_second that does not follow the leadership: scans, and the reads of followers and local caches.
 	ScanShare float64 `protobuf:"fixed64,5,opt,name=scan_share,json=scanShare,proto3" json:"scan_share,omitempty"`
 	// As in zephyr.v1.RangeStatus.
 	BusyBuckets [][]byte `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`

@@ -91,8 +91,10 @@ type StoreBatch struct {
 	IsBulk bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	// The sender's cluster version, which the receiver persists before it handles messages.
 	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The reads that the sender has served in ranges that the receiver leads.
+	ReadSamples   []*ReadSample `protobuf:"bytes,10,rep,name=read_samples,json=readSamples,proto3" json:"read_samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreBatch) Reset() {
@@ -181,6 +183,76 @@ func (x *StoreBatch) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *StoreBatch) GetReadSamples() []*ReadSample {
+	if x != nil {
+		return x.ReadSamples
+	}
+	return nil
+}
+
+// ReadSample stands for consecutive reads of one range on one replica.
+type ReadSample struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// The key of the first read, or its start key if it is a scan.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Of all those reads, in point reads.
+	Cost          uint32 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSample) Reset() {
+	*x = ReadSample{}
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSample) ProtoMessage() {}
+
+func (x *ReadSample) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSample.ProtoReflect.Descriptor instead.
+func (*ReadSample) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReadSample) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *ReadSample) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReadSample) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 type StoreHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest boot epoch of the receiver that the sender has seen. It ignores the earlier ones.
@@ -224,7 +296,7 @@ type StoreHeartbeat struct {
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +308,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +321,7 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreHeartbeat) GetReceiverBootEpoch() uint64 {
@@ -383,7 +455,7 @@ type DiskShortage struct {
 
 func (x *DiskShortage) Reset() {
 	*x = DiskShortage{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +467,7 @@ func (x *DiskShortage) String() string {
 func (*DiskShortage) ProtoMessage() {}
 
 func (x *DiskShortage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +480,7 @@ func (x *DiskShortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskShortage.ProtoReflect.Descriptor instead.
 func (*DiskShortage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DiskShortage) GetPressure() DiskPressure {
@@ -469,7 +541,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +553,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +566,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetRangeId() uint64 {
@@ -668,7 +740,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +752,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +765,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftEntry) GetPosition() uint64 {
@@ -751,7 +823,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +835,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +848,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreRequest) GetRangeId() uint64 {
@@ -1226,7 +1298,7 @@ type Reconfigure struct {
 
 func (x *Reconfigure) Reset() {
 	*x = Reconfigure{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1310,7 @@ func (x *Reconfigure) String() string {
 func (*Reconfigure) ProtoMessage() {}
 
 func (x *Reconfigure) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1323,7 @@ func (x *Reconfigure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigure.ProtoReflect.Descriptor instead.
 func (*Reconfigure) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reconfigure) GetGeneration() uint64 {
@@ -1308,7 +1380,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1392,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1405,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Split) GetKeys() [][]byte {
@@ -1362,7 +1434,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1446,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1459,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Freeze) GetGeneration() uint64 {
@@ -1416,7 +1488,7 @@ type CommitMerge struct {
 
 func (x *CommitMerge) Reset() {
 	*x = CommitMerge{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1500,7 @@ func (x *CommitMerge) String() string {
 func (*CommitMerge) ProtoMessage() {}
 
 func (x *CommitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1513,7 @@ func (x *CommitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMerge.ProtoReflect.Descriptor instead.
 func (*CommitMerge) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommitMerge) GetRight() *Descriptor {
@@ -1462,7 +1534,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1546,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1559,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unfreeze) GetEvidence() *Descriptor {
@@ -1509,7 +1581,7 @@ type RemoveReplica struct {
 
 func (x *RemoveReplica) Reset() {
 	*x = RemoveReplica{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1593,7 @@ func (x *RemoveReplica) String() string {
 func (*RemoveReplica) ProtoMessage() {}
 
 func (x *RemoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1606,7 @@ func (x *RemoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReplica.ProtoReflect.Descriptor instead.
 func (*RemoveReplica) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveReplica) GetEvidence() *Descriptor {
@@ -1553,7 +1625,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1637,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1650,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 // Recover turns the receiver's replica, without consensus, into a new range with a new ID on the
@@ -1609,7 +1681,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1693,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1706,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Recover) GetStores() []*Member {
@@ -1718,7 +1790,7 @@ type InspectReplica struct {
 
 func (x *InspectReplica) Reset() {
 	*x = InspectReplica{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1802,7 @@ func (x *InspectReplica) String() string {
 func (*InspectReplica) ProtoMessage() {}
 
 func (x *InspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1815,7 @@ func (x *InspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectReplica.ProtoReflect.Descriptor instead.
 func (*InspectReplica) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InspectReplica) GetMinGeneration() uint64 {
@@ -1763,7 +1835,7 @@ type GetChecksum struct {
 
 func (x *GetChecksum) Reset() {
 	*x = GetChecksum{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1847,7 @@ func (x *GetChecksum) String() string {
 func (*GetChecksum) ProtoMessage() {}
 
 func (x *GetChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1860,7 @@ func (x *GetChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksum.ProtoReflect.Descriptor instead.
 func (*GetChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetChecksum) GetPosition() uint64 {
@@ -1810,7 +1882,7 @@ type OfferSnapshot struct {
 
 func (x *OfferSnapshot) Reset() {
 	*x = OfferSnapshot{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1894,7 @@ func (x *OfferSnapshot) String() string {
 func (*OfferSnapshot) ProtoMessage() {}
 
 func (x *OfferSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1907,7 @@ func (x *OfferSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSnapshot.ProtoReflect.Descriptor instead.
 func (*OfferSnapshot) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OfferSnapshot) GetToStoreId() uint32 {
@@ -1868,7 +1940,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1952,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1965,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 type ProbeResponse struct {
@@ -1916,7 +1988,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2000,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2013,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -2020,7 +2092,7 @@ type Bootstrap struct {
 
 func (x *Bootstrap) Reset() {
 	*x = Bootstrap{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2104,7 @@ func (x *Bootstrap) String() string {
 func (*Bootstrap) ProtoMessage() {}
 
 func (x *Bootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2117,7 @@ func (x *Bootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bootstrap.ProtoReflect.Descriptor instead.
 func (*Bootstrap) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Bootstrap) GetClusterId() uint64 {
@@ -2094,7 +2166,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xff\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xbe\x03\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -2105,7 +2177,14 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
 	"\ais_bulk\x18\b \x01(\bR\x06isBulk\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\"\xac\a\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12=\n" +
+	"\fread_samples\x18\n" +
+	" \x03(\v2\x1a.zephyr.wire.v1.ReadSampleR\vreadSamples\"M\n" +
+	"\n" +
+	"ReadSample\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\rR\x04cost\"\xac\a\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -2284,105 +2363,107 @@ func file_zephyr_wire_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(DiskPressure)(0),            // 0: zephyr.wire.v1.DiskPressure
 	(*StoreBatch)(nil),           // 1: zephyr.wire.v1.StoreBatch
-	(*StoreHeartbeat)(nil),       // 2: zephyr.wire.v1.StoreHeartbeat
-	(*DiskShortage)(nil),         // 3: zephyr.wire.v1.DiskShortage
-	(*RaftMessage)(nil),          // 4: zephyr.wire.v1.RaftMessage
-	(*RaftEntry)(nil),            // 5: zephyr.wire.v1.RaftEntry
-	(*StoreRequest)(nil),         // 6: zephyr.wire.v1.StoreRequest
-	(*Reconfigure)(nil),          // 7: zephyr.wire.v1.Reconfigure
-	(*Split)(nil),                // 8: zephyr.wire.v1.Split
-	(*Freeze)(nil),               // 9: zephyr.wire.v1.Freeze
-	(*CommitMerge)(nil),          // 10: zephyr.wire.v1.CommitMerge
-	(*Unfreeze)(nil),             // 11: zephyr.wire.v1.Unfreeze
-	(*RemoveReplica)(nil),        // 12: zephyr.wire.v1.RemoveReplica
-	(*Verify)(nil),               // 13: zephyr.wire.v1.Verify
-	(*Recover)(nil),              // 14: zephyr.wire.v1.Recover
-	(*InspectReplica)(nil),       // 15: zephyr.wire.v1.InspectReplica
-	(*GetChecksum)(nil),          // 16: zephyr.wire.v1.GetChecksum
-	(*OfferSnapshot)(nil),        // 17: zephyr.wire.v1.OfferSnapshot
-	(*Probe)(nil),                // 18: zephyr.wire.v1.Probe
-	(*ProbeResponse)(nil),        // 19: zephyr.wire.v1.ProbeResponse
-	(*Bootstrap)(nil),            // 20: zephyr.wire.v1.Bootstrap
-	(*Member)(nil),               // 21: zephyr.wire.v1.Member
-	(*DurableLogPosition)(nil),   // 22: zephyr.wire.v1.DurableLogPosition
-	(*Roster)(nil),               // 23: zephyr.wire.v1.Roster
-	(*Descriptor)(nil),           // 24: zephyr.wire.v1.Descriptor
-	(*v1.ExportPartRequest)(nil), // 25: zephyr.v1.ExportPartRequest
-	(*SnapshotChunk)(nil),        // 26: zephyr.wire.v1.SnapshotChunk
-	(*DeclareLost)(nil),          // 27: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil),    // 28: zephyr.wire.v1.GetRecoveryStatus
-	(*PrepareImport)(nil),        // 29: zephyr.wire.v1.PrepareImport
-	(*UploadChunk)(nil),          // 30: zephyr.wire.v1.UploadChunk
-	(*Import)(nil),               // 31: zephyr.wire.v1.Import
-	(*Describe)(nil),             // 32: zephyr.wire.v1.Describe
-	(*HoldPosition)(nil),         // 33: zephyr.wire.v1.HoldPosition
-	(*EpochFence)(nil),           // 34: zephyr.wire.v1.EpochFence
-	(*AssignIdentity)(nil),       // 35: zephyr.wire.v1.AssignIdentity
-	(*CreateSystemRange)(nil),    // 36: zephyr.wire.v1.CreateSystemRange
-	(*LoadParts)(nil),            // 37: zephyr.wire.v1.LoadParts
-	(*Write)(nil),                // 38: zephyr.wire.v1.Write
-	(*RangeState)(nil),           // 39: zephyr.wire.v1.RangeState
+	(*ReadSample)(nil),           // 2: zephyr.wire.v1.ReadSample
+	(*StoreHeartbeat)(nil),       // 3: zephyr.wire.v1.StoreHeartbeat
+	(*DiskShortage)(nil),         // 4: zephyr.wire.v1.DiskShortage
+	(*RaftMessage)(nil),          // 5: zephyr.wire.v1.RaftMessage
+	(*RaftEntry)(nil),            // 6: zephyr.wire.v1.RaftEntry
+	(*StoreRequest)(nil),         // 7: zephyr.wire.v1.StoreRequest
+	(*Reconfigure)(nil),          // 8: zephyr.wire.v1.Reconfigure
+	(*Split)(nil),                // 9: zephyr.wire.v1.Split
+	(*Freeze)(nil),               // 10: zephyr.wire.v1.Freeze
+	(*CommitMerge)(nil),          // 11: zephyr.wire.v1.CommitMerge
+	(*Unfreeze)(nil),             // 12: zephyr.wire.v1.Unfreeze
+	(*RemoveReplica)(nil),        // 13: zephyr.wire.v1.RemoveReplica
+	(*Verify)(nil),               // 14: zephyr.wire.v1.Verify
+	(*Recover)(nil),              // 15: zephyr.wire.v1.Recover
+	(*InspectReplica)(nil),       // 16: zephyr.wire.v1.InspectReplica
+	(*GetChecksum)(nil),          // 17: zephyr.wire.v1.GetChecksum
+	(*OfferSnapshot)(nil),        // 18: zephyr.wire.v1.OfferSnapshot
+	(*Probe)(nil),                // 19: zephyr.wire.v1.Probe
+	(*ProbeResponse)(nil),        // 20: zephyr.wire.v1.ProbeResponse
+	(*Bootstrap)(nil),            // 21: zephyr.wire.v1.Bootstrap
+	(*Member)(nil),               // 22: zephyr.wire.v1.Member
+	(*DurableLogPosition)(nil),   // 23: zephyr.wire.v1.DurableLogPosition
+	(*Roster)(nil),               // 24: zephyr.wire.v1.Roster
+	(*Descriptor)(nil),           // 25: zephyr.wire.v1.Descriptor
+	(*v1.ExportPartRequest)(nil), // 26: zephyr.v1.ExportPartRequest
+	(*SnapshotChunk)(nil),        // 27: zephyr.wire.v1.SnapshotChunk
+	(*DeclareLost)(nil),          // 28: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil),    // 29: zephyr.wire.v1.GetRecoveryStatus
+	(*PrepareImport)(nil),        // 30: zephyr.wire.v1.PrepareImport
+	(*UploadChunk)(nil),          // 31: zephyr.wire.v1.UploadChunk
+	(*Import)(nil),               // 32: zephyr.wire.v1.Import
+	(*Describe)(nil),             // 33: zephyr.wire.v1.Describe
+	(*HoldPosition)(nil),         // 34: zephyr.wire.v1.HoldPosition
+	(*EpochFence)(nil),           // 35: zephyr.wire.v1.EpochFence
+	(*AssignIdentity)(nil),       // 36: zephyr.wire.v1.AssignIdentity
+	(*CreateSystemRange)(nil),    // 37: zephyr.wire.v1.CreateSystemRange
+	(*LoadParts)(nil),            // 38: zephyr.wire.v1.LoadParts
+	(*Write)(nil),                // 39: zephyr.wire.v1.Write
+	(*RangeState)(nil),           // 40: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
-	21, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
-	22, // 1: zephyr.wire.v1.StoreBatch.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	2,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
-	4,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
-	22, // 4: zephyr.wire.v1.StoreHeartbeat.receiver_durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	23, // 5: zephyr.wire.v1.StoreHeartbeat.roster:type_name -> zephyr.wire.v1.Roster
-	3,  // 6: zephyr.wire.v1.StoreHeartbeat.disk_shortage:type_name -> zephyr.wire.v1.DiskShortage
-	0,  // 7: zephyr.wire.v1.DiskShortage.pressure:type_name -> zephyr.wire.v1.DiskPressure
-	5,  // 8: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
-	24, // 9: zephyr.wire.v1.RaftMessage.removed_by:type_name -> zephyr.wire.v1.Descriptor
-	7,  // 10: zephyr.wire.v1.StoreRequest.reconfigure:type_name -> zephyr.wire.v1.Reconfigure
-	8,  // 11: zephyr.wire.v1.StoreRequest.split:type_name -> zephyr.wire.v1.Split
-	9,  // 12: zephyr.wire.v1.StoreRequest.freeze:type_name -> zephyr.wire.v1.Freeze
-	10, // 13: zephyr.wire.v1.StoreRequest.commit_merge:type_name -> zephyr.wire.v1.CommitMerge
-	11, // 14: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
-	12, // 15: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
-	13, // 16: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
-	25, // 17: zephyr.wire.v1.StoreRequest.export_part:type_name -> zephyr.v1.ExportPartRequest
-	14, // 18: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
-	15, // 19: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
-	16, // 20: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
-	17, // 21: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
-	26, // 22: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
-	18, // 23: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
-	20, // 24: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	27, // 25: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
-	28, // 26: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
-	29, // 27: zephyr.wire.v1.StoreRequest.prepare_import:type_name -> zephyr.wire.v1.PrepareImport
-	30, // 28: zephyr.wire.v1.StoreRequest.upload_chunk:type_name -> zephyr.wire.v1.UploadChunk
-	31, // 29: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
-	32, // 30: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	33, // 31: zephyr.wire.v1.StoreRequest.hold_position:type_name -> zephyr.wire.v1.HoldPosition
-	34, // 32: zephyr.wire.v1.StoreRequest.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
-	35, // 33: zephyr.wire.v1.StoreRequest.assign_identity:type_name -> zephyr.wire.v1.AssignIdentity
-	36, // 34: zephyr.wire.v1.StoreRequest.create_system_range:type_name -> zephyr.wire.v1.CreateSystemRange
-	37, // 35: zephyr.wire.v1.StoreRequest.load_parts:type_name -> zephyr.wire.v1.LoadParts
-	38, // 36: zephyr.wire.v1.StoreRequest.import_write:type_name -> zephyr.wire.v1.Write
-	21, // 37: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	21, // 38: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 39: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	24, // 40: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	24, // 41: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	24, // 42: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	21, // 43: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	21, // 44: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 45: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
-	24, // 46: zephyr.wire.v1.Recover.empty_range:type_name -> zephyr.wire.v1.Descriptor
-	39, // 47: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	20, // 48: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	21, // 49: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	22, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
+	23, // 1: zephyr.wire.v1.StoreBatch.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	3,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
+	5,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
+	2,  // 4: zephyr.wire.v1.StoreBatch.read_samples:type_name -> zephyr.wire.v1.ReadSample
+	23, // 5: zephyr.wire.v1.StoreHeartbeat.receiver_durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	24, // 6: zephyr.wire.v1.StoreHeartbeat.roster:type_name -> zephyr.wire.v1.Roster
+	4,  // 7: zephyr.wire.v1.StoreHeartbeat.disk_shortage:type_name -> zephyr.wire.v1.DiskShortage
+	0,  // 8: zephyr.wire.v1.DiskShortage.pressure:type_name -> zephyr.wire.v1.DiskPressure
+	6,  // 9: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
+	25, // 10: zephyr.wire.v1.RaftMessage.removed_by:type_name -> zephyr.wire.v1.Descriptor
+	8,  // 11: zephyr.wire.v1.StoreRequest.reconfigure:type_name -> zephyr.wire.v1.Reconfigure
+	9,  // 12: zephyr.wire.v1.StoreRequest.split:type_name -> zephyr.wire.v1.Split
+	10, // 13: zephyr.wire.v1.StoreRequest.freeze:type_name -> zephyr.wire.v1.Freeze
+	11, // 14: zephyr.wire.v1.StoreRequest.commit_merge:type_name -> zephyr.wire.v1.CommitMerge
+	12, // 15: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
+	13, // 16: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
+	14, // 17: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
+	26, // 18: zephyr.wire.v1.StoreRequest.export_part:type_name -> zephyr.v1.ExportPartRequest
+	15, // 19: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
+	16, // 20: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
+	17, // 21: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
+	18, // 22: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
+	27, // 23: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
+	19, // 24: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
+	21, // 25: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	28, // 26: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
+	29, // 27: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
+	30, // 28: zephyr.wire.v1.StoreRequest.prepare_import:type_name -> zephyr.wire.v1.PrepareImport
+	31, // 29: zephyr.wire.v1.StoreRequest.upload_chunk:type_name -> zephyr.wire.v1.UploadChunk
+	32, // 30: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
+	33, // 31: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
+	34, // 32: zephyr.wire.v1.StoreRequest.hold_position:type_name -> zephyr.wire.v1.HoldPosition
+	35, // 33: zephyr.wire.v1.StoreRequest.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	36, // 34: zephyr.wire.v1.StoreRequest.assign_identity:type_name -> zephyr.wire.v1.AssignIdentity
+	37, // 35: zephyr.wire.v1.StoreRequest.create_system_range:type_name -> zephyr.wire.v1.CreateSystemRange
+	38, // 36: zephyr.wire.v1.StoreRequest.load_parts:type_name -> zephyr.wire.v1.LoadParts
+	39, // 37: zephyr.wire.v1.StoreRequest.import_write:type_name -> zephyr.wire.v1.Write
+	22, // 38: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	22, // 39: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	25, // 40: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	25, // 41: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	25, // 42: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	25, // 43: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	22, // 44: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	22, // 45: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	25, // 46: zephyr.wire.v1.Recover.right_neighbour:type_name -> zephyr.wire.v1.Descriptor
+	25, // 47: zephyr.wire.v1.Recover.empty_range:type_name -> zephyr.wire.v1.Descriptor
+	40, // 48: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	21, // 49: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	22, // 50: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -2397,8 +2478,8 @@ func file_zephyr_wire_v1_store_proto_init() {
 	file_zephyr_wire_v1_rebuild_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
-	file_zephyr_wire_v1_store_proto_msgTypes[1].OneofWrappers = []any{}
-	file_zephyr_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{
+	file_zephyr_wire_v1_store_proto_msgTypes[2].OneofWrappers = []any{}
+	file_zephyr_wire_v1_store_proto_msgTypes[6].OneofWrappers = []any{
 		(*StoreRequest_Reconfigure)(nil),
 		(*StoreRequest_Split)(nil),
 		(*StoreRequest_Freeze)(nil),
@@ -2433,7 +2514,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_store_proto_rawDesc), len(file_zephyr_wire_v1_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
