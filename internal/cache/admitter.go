@@ -48,7 +48,7 @@ type admitter struct {
 	contendingCount int
 	// backgroundCost is a part of runningCost.
 	runningCost, backgroundCost, maxRunningCost int
-	// stalled shares the memory of the stalled operations among the pairs of a range and an account.
+	// stalled bounds the cost of the stalled operations.
 	stalled *admission.FairBudget
 	// freeCost is what the iteration at iterationAt may still start, times two.
 	iterationAt time.Duration
@@ -127,10 +127,9 @@ func (a *admitter) tryStart(o *operation, wait time.Duration) admission.Verdict 
 	case o.limit != nil && !o.limit.hasToken(a.iterationAt):
 		return admission.FlowBlocked
 	}
-	if o.deferredBytes > 0 && !o.client.TryReserve(o.deferredBytes) {
+	if o.replyBytes > 0 && !o.tryReserveReply() {
 		return admission.FlowBlocked
 	}
-	o.reservedBytes += o.deferredBytes
 	o.stage, o.queueWait = stageRunning, wait
 	a.freeCost -= 2 * o.cost
 	if o.method.Kind == method.KindPage {
@@ -182,16 +181,15 @@ func (a *admitter) serveQueue() {
 	}
 }
 
-// stallIfPossible moves the running o to stageStalled, unless its account has its share of that in its range.
-func (a *admitter) stallIfPossible(o *operation) {
-	o.stallKey = o.account
-	if o.target != nil {
-		o.stallKey ^= admission.GetRangeLane(o.target.tag.RangeID, 0)
+// tryReserveReply replaces the reservation of the queued o by one that includes its reply.
+func (o *operation) tryReserveReply() bool {
+	running := admission.Reservation{Holder: admission.Holder{Account: o.account, Class: o.class}}
+	if !o.worker.memory.TryReserve(o.client, &running, o.memory.GetBytes()+int(o.replyBytes)) {
+		return false
 	}
-	if a.stalled.TryAcquire(o.stallKey, o.cost) {
-		a.release(o)
-		o.stage = stageStalled
-	}
+	o.worker.memory.ReleaseReservation(o.client, o.memory)
+	o.memory = running
+	return true
 }
 
 func (a *admitter) recordPage(page *wire.ListReply) {
@@ -201,7 +199,7 @@ func (a *admitter) recordPage(page *wire.ListReply) {
 // release returns what the admitted o holds.
 func (a *admitter) release(o *operation) {
 	if o.stage == stageStalled {
-		a.stalled.Release(o.stallKey, o.cost)
+		a.stalled.Release(admission.Holding{Holder: o.memory.Holder, Cost: o.cost})
 	} else {
 		a.addRunningCost(o, -1)
 	}

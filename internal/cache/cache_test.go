@@ -189,7 +189,7 @@ func TestSubmittedRequestsGoToEachLoopInRuns(t *testing.T) {
 	first.queue, second.queue = &c.submissions, &c.submissions
 	submitGets := func(count int) {
 		for range count {
-			c.SubmitAll([]*wire.Message{newGet("key")}, nil)
+			c.SubmitAll([]*wire.Message{newGet("key")}, nil, nil)
 		}
 	}
 	submitGets(10)
@@ -203,7 +203,7 @@ func TestOnlyConcurrentSubmissionsArePaced(t *testing.T) {
 		var queue submissionQueue
 		for now := time.Millisecond; now <= time.Second; now += time.Millisecond {
 			for range batchSize {
-				queue.push(make([]*wire.Message, 100), nil)
+				queue.push(make([]*wire.Message, 100), nil, nil)
 			}
 			require.Len(t, queue.takeAll(now), 100*batchSize)
 		}

@@ -49,6 +49,7 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 			if span.GetCell() == cell.Id {
 				o.sendSpanHint(span)
 			}
+			o.forwardCell = cell.Id
 			o.task.forwardTo(hop)
 			return nil
 		}

@@ -28,7 +28,7 @@ type get struct {
 
 func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	account := w.hashAccount(body.Account, body.Bucket)
-	if !w.acceptRequest(&r, len(body.Key)) {
+	if !w.acceptRequest(&r, account, len(body.Key), 0) {
 		return
 	}
 	w.load.recordGet(w.loop, r.client)

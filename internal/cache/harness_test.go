@@ -94,7 +94,7 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		require.Empty(h.t, w.poller.entries)
 		require.Zero(h.t, w.fetcher.fills.Len())
 		require.Zero(h.t, w.admitter.runningCost)
-		require.True(h.t, w.admitter.queue.IsEmpty() && w.admitter.stalled.IsEmpty())
+		require.True(h.t, w.admitter.queue.IsEmpty() && w.admitter.stalled.IsEmpty() && w.memory.IsEmpty())
 		for _, other := range w.router.caches {
 			require.True(h.t, other.sender.IsIdle())
 		}
@@ -118,7 +118,7 @@ func (h *harness) submitTo(target *Cache, request *wire.Message) *call {
 			h.t.Errorf("a request was answered with %v and then with %v", c.reply, reply)
 		}
 		c.reply, c.answeredAt = reply, h.world.Now()
-	})
+	}, nil)
 	return c
 }
 

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/budget"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -22,10 +25,11 @@ type leasedConn struct {
 	lastCallID uint64
 }
 
-// newClientBudget returns the budget of a cache in a store of 1 GiB.
-func newClientBudget() *budget.Budget { return budget.New(budget.Config{CapacityBytes: 64 << 20}) }
-
 func (c *leasedConn) TryReserve(byteCount int) bool { return c.lease.TryReserve(byteCount) }
+
+func (c *leasedConn) TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool) {
+	return c.lease.TryReserveUncontended(byteCount)
+}
 
 func (c *leasedConn) Release(byteCount int) { c.lease.Release(byteCount) }
 
@@ -53,67 +57,84 @@ func (h *harness) collectErrors(conn *leasedConn, callIDs ...uint64) (failures [
 	return failures
 }
 
-// See journal/bugs/waiting-pages-hold-memory.md.
-func TestKnownBugListingsOfAnUnavailableRangeFailThoseOfAHealthyOne(t *testing.T) {
-	const waitingCount = 60
-	newList := func(prefix string) *wire.Message {
-		return &wire.Message{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: testBucket, Prefix: prefix}}}
-	}
-	listHealthyRangeBeside := func(newWaitingRequest func(key string) *wire.Message) []*wire.Error {
-		h := newHarness(t, Config{})
-		unavailable := h.splitAt("m", 1)
-		h.warmKey("a")
-		h.warmKey("z")
-		h.world.SetFilter(func(packet *simloop.Packet) bool {
-			return packet.Message.GetReadRequest().GetRangeId() != unavailable.RangeId
-		})
-		conn := &leasedConn{lease: newClientBudget().NewPeerLease()}
-		var waitingIDs []uint64
-		for index := range waitingCount {
-			waitingIDs = append(waitingIDs, h.sendOn(conn, newWaitingRequest(fmt.Sprint("z", index))))
-			h.world.RunFor(5 * time.Millisecond)
-		}
-		failures := h.collectErrors(conn, h.sendOn(conn, newList("a")))
-		require.Len(t, h.collectErrors(conn, waitingIDs...), waitingCount)
-		return failures
-	}
-	require.Empty(t, listHealthyRangeBeside(newGet), "control: gets wait for the unavailable range")
-	require.NotEmpty(t, listHealthyRangeBeside(newList))
+var largeMetadata = map[string]string{"m": strings.Repeat("v", 7500)}
+
+// memoryRequests has a request for each way in which an operation holds memory.
+var memoryRequests = map[string]func(account, key string) *wire.Message{
+	"get": func(account, key string) *wire.Message {
+		return method.Get.Wrap(&zephyrv1.GetRequest{Bucket: testBucket, Key: key, Account: account})
+	},
+	"put": func(account, key string) *wire.Message {
+		return newPut(&zephyrv1.PutRequest{Account: account, Key: key, UserMetadata: largeMetadata})
+	},
+	"return_previous": func(account, key string) *wire.Message {
+		return newPut(&zephyrv1.PutRequest{Account: account, Key: key, UserMetadata: largeMetadata, ReturnPrevious: true})
+	},
+	"list": func(account, key string) *wire.Message {
+		// Such a page has the memory of a full one, and a tenth of its cost.
+		return method.List.Wrap(&zephyrv1.ListRequest{Bucket: testBucket, Prefix: key, Account: account, MaxKeys: 32})
+	},
 }
 
-// See journal/bugs/flood-takes-connection-memory.md.
-func TestKnownBugFloodTakesTheMemoryOfAQuietAccountOnItsConnection(t *testing.T) {
-	const floodPerMillisecond, durationMilliseconds = 12, 600
-	metadata := map[string]string{"m": strings.Repeat("v", 7500)}
-	countQuietRefusals := func(sharesConnection bool) int {
-		h, clients := newHarness(t, Config{}), newClientBudget()
-		h.warmKey("a")
-		for _, store := range h.stores {
-			store.serviceTime = time.Millisecond
+// The requests for both ranges have one connection and one account, or each waiting one has an account of its own.
+func TestRequestsForAnUnavailableRangeFailNoneForAHealthyOne(t *testing.T) {
+	const stepCount, onsetStepCount = 400, 100
+	for name, newRequest := range memoryRequests {
+		for _, accountCount := range []int{1, 1 << 20} {
+			t.Run(fmt.Sprint(name, " of ", accountCount), func(t *testing.T) {
+				h := newHarness(t, Config{})
+				unavailable := h.splitAt("m", 1)
+				for _, key := range []string{"a", "z"} {
+					h.requireSuccess(h.submitTo(h.cache, memoryRequests["put"]("", key)))
+				}
+				h.world.SetFilter(func(packet *simloop.Packet) bool {
+					rangeID := packet.Message.GetReadRequest().GetRangeId() + packet.Message.GetWriteRequest().GetRangeId()
+					return rangeID != unavailable.RangeId
+				})
+				conn := &leasedConn{lease: budget.New(budget.Config{CapacityBytes: 16 << 20}).NewPeerLease()}
+				var healthyIDs []uint64
+				for step := range stepCount {
+					for index := range 2 {
+						h.sendOn(conn, newRequest(fmt.Sprint((2*step+index)%accountCount), fmt.Sprint("z", step)))
+					}
+					if step >= onsetStepCount && step%10 == 0 {
+						for _, name := range slices.Sorted(maps.Keys(memoryRequests)) {
+							healthyIDs = append(healthyIDs, h.sendOn(conn, memoryRequests[name]("0", "a")))
+						}
+					}
+					h.world.RunFor(5 * time.Millisecond)
+				}
+				require.Empty(t, h.collectErrors(conn, healthyIDs...))
+			})
 		}
-		floodConn, quietConn := &leasedConn{lease: clients.NewPeerLease()}, &leasedConn{lease: clients.NewPeerLease()}
-		if sharesConnection {
-			quietConn = floodConn
-		}
-		var quietIDs []uint64
-		for step := range durationMilliseconds {
-			for range floodPerMillisecond {
-				h.sendOn(floodConn, newPut(&zephyrv1.PutRequest{Account: "flood", Key: "flood", UserMetadata: metadata, ReturnPrevious: true}))
-			}
-			if step%10 == 0 {
-				quietIDs = append(quietIDs, h.sendOn(quietConn, newPut(&zephyrv1.PutRequest{Account: "quiet", Key: "quiet", UserMetadata: metadata, ReturnPrevious: true})))
-			}
-			h.world.RunFor(time.Millisecond)
-		}
-		failures := h.collectErrors(quietConn, quietIDs...)
-		for _, failure := range failures {
-			require.Contains(t, failure.Message, "share of the cache's memory")
-		}
-		t.Logf("sharesConnection=%t: %d of %d quiet puts failed", sharesConnection, len(failures), len(quietIDs))
-		return len(failures)
 	}
-	require.Zero(t, countQuietRefusals(false), "control: the quiet account has its own connection")
-	require.Positive(t, countQuietRefusals(true))
+}
+
+func TestFloodLeavesMemoryToAQuietAccountOnItsConnection(t *testing.T) {
+	const floodPerMillisecond, durationMilliseconds = 12, 600
+	for name, newRequest := range memoryRequests {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{})
+			h.requireSuccess(h.submitTo(h.cache, memoryRequests["put"]("", "large")))
+			for _, store := range h.stores {
+				store.serviceTime = time.Millisecond
+			}
+			h.world.SetLatency(simloop.Interval{Min: 20 * time.Millisecond, Max: 20 * time.Millisecond})
+			conn := &leasedConn{lease: budget.New(budget.Config{CapacityBytes: 16 << 20}).NewPeerLease()}
+			var floodIDs, quietIDs []uint64
+			for step := range durationMilliseconds {
+				for range floodPerMillisecond {
+					floodIDs = append(floodIDs, h.sendOn(conn, newRequest("flood", "large")))
+				}
+				if step%50 == 0 {
+					quietIDs = append(quietIDs, h.sendOn(conn, newRequest("quiet", "large")))
+				}
+				h.world.RunFor(time.Millisecond)
+			}
+			require.Empty(t, h.collectErrors(conn, quietIDs...))
+			require.NotEmpty(t, h.collectErrors(conn, floodIDs...))
+		})
+	}
 }
 
 // The burst is that of TestBurstOnSlowStoresIsServedWhole. See journal/bugs/later-request-sheds-batch.md.

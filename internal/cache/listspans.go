@@ -63,8 +63,8 @@ func (w *worker) startListSpans(r request, body *zephyrv1.ListSpansRequest) {
 	var err error
 	if l.span.Start, l.span.End, err = l.records.GetSpan(w.getClusterID(), body.PageToken); err != nil {
 		w.rejectInvalid(r, err)
-	} else if w.acceptRequest(&r, 2*keys.MaxPageBytes) {
-		l.initialize(w, l, r, w.hashAccount(body.Account, body.Bucket), admission.GetPageCost(keys.MaxListKeys))
+	} else if account := w.hashAccount(body.Account, body.Bucket); w.acceptRequest(&r, account, 0, 2*keys.MaxPageBytes) {
+		l.initialize(w, l, r, account, admission.GetPageCost(keys.MaxListKeys))
 		l.start()
 	}
 }

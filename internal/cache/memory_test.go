@@ -36,6 +36,10 @@ func (c *limitedConn) TryReserve(byteCount int) bool {
 	return true
 }
 
+func (c *limitedConn) TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool) {
+	return c.freeBytes, c.TryReserve(byteCount)
+}
+
 func (c *limitedConn) Release(byteCount int) { c.freeBytes += byteCount }
 
 func (h *harness) deliver(conn event.Conn, message *wire.Message) {

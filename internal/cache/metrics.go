@@ -59,8 +59,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	refusals := &c.cache.httpRefusals
 	for reason, labels := range shedReasons {
 		count := c.sumCounter(func(s *stats) *counter { return &s.shed[reason] })
-		if shedReason(reason) == shedByAccountLimit {
+		switch shedReason(reason) {
+		case shedByAccountLimit:
 			count += refusals.limitedCount.Load()
+		case shedByMemory:
+			count += refusals.memoryCount.Load()
 		}
 		metrics <- prometheus.MustNewConstMetric(shedMetric, prometheus.CounterValue, float64(count), labels.name)
 	}

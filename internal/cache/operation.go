@@ -61,9 +61,9 @@ type operationState struct {
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
 	retryCount  int
-	// stallKey holds cost in admitter.stalled during stageStalled.
-	stallKey   uint32
-	stageTimes stageTimes
+	// forwardCell is the cell to which routeKey has last forwarded the operation, or 0.
+	forwardCell uint32
+	stageTimes  stageTimes
 
 	isRetryDue          bool // no attempt is in flight, and the next poll starts one
 	isForwarded         bool
@@ -93,10 +93,9 @@ func (o *operation) getStoreWork() admission.Work {
 func (o *operation) poll(now time.Duration) {
 	age, lacksLeader := now-o.arrivedAt, o.isWaitingForLeader && o.isRetryDue
 	o.stageTimes.addSample(o.getWaitStage(), age)
-	if o.stage == stageRunning && (age >= stallAge || lacksLeader) {
-		o.worker.admitter.stallIfPossible(o)
-	}
-	isOverdue := age >= maxAge && !o.isBacklogAdvancing(now)
+	isOverdue, isLate := age >= maxAge && !o.isBacklogAdvancing(now), age >= stallAge || lacksLeader
+	isRangeSilent := o.checkSilence(now, isLate)
+	holdsOthersBack := o.stage == stageRunning && (isLate || isRangeSilent) && !o.worker.admitter.tryStall(o)
 	switch {
 	case now >= o.deadline:
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
@@ -107,7 +106,10 @@ func (o *operation) poll(now time.Duration) {
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
 	case age >= minCutOffAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
-	case o.stage == stageRunning && lacksLeader: // One that is only slow keeps running, and so holds back new ones.
+	case o.stage == stageRunning && lacksLeader, holdsOthersBack && (isRangeSilent || isOverdue): // One that is only slow keeps running.
+		if !o.isRetryDue {
+			o.recordUncertainAttempt()
+		}
 		o.shed(shedByStall)
 	case o.isRetryDue:
 		o.isRetryDue = false
@@ -127,7 +129,7 @@ func (o *operation) isBacklogAdvancing(now time.Duration) bool {
 	return o.target != nil && o.target.lateAnswer.arrivedAt <= o.arrivedAt && now-o.target.lateAnswer.answeredAt < maxAge && !o.worker.isStopping
 }
 
-// reserveValue extends the reservation of a get to a value of byteCount bytes. If that does not fit,
+// reserveValue extends the reservation of a read to a value of byteCount bytes. If that does not fit,
 // it sheds the operation and returns false. Reserving the largest value at admission instead would
 // admit a twentieth as many gets.
 func (o *operation) reserveValue(byteCount int) bool {
@@ -140,15 +142,8 @@ func (o *operation) reserveValue(byteCount int) bool {
 
 // tryReserveValue is reserveValue without the shedding.
 func (o *operation) tryReserveValue(byteCount int) bool {
-	missingBytes := operationBytes + 2*(byteCount-inlineBytes) - o.reservedBytes // The reply is a second copy.
-	if missingBytes <= 0 {
-		return true
-	}
-	if !o.client.TryReserve(missingBytes) {
-		return false
-	}
-	o.reservedBytes += missingBytes
-	return true
+	missingBytes := operationBytes + 2*(byteCount-inlineBytes) - o.memory.GetBytes() // The reply is a second copy.
+	return missingBytes <= 0 || o.worker.memory.TryReserve(o.client, &o.memory, missingBytes)
 }
 
 // recordUncertainAttempt records that the current attempt is given up without a definite answer.
@@ -214,13 +209,16 @@ func (o *operation) finish(reply *wire.Message) {
 	if now-o.arrivedAt >= stallAge && o.target != nil && reply.GetError() == nil {
 		o.target.lateAnswer = lateAnswer{o.arrivedAt, now}
 	}
+	if !w.admitter.stalled.IsEmpty() {
+		o.endSilence(reply.GetError().GetCode())
+	}
 	w.sendReply(o.request, reply, w.load.getReplyDelay(w.loop, &o.request))
 	w.stats.latencies[o.method.Index].observe(now - o.arrivedAt)
-	o.client.Release(o.reservedBytes)
 	if o.stage != stageQueued {
 		w.admitter.release(o)
 		w.poller.remove(o)
 	}
+	w.memory.ReleaseReservation(o.client, o.memory)
 	o.attempt++
 	o.request = request{}
 	o.task.recycle()

@@ -74,16 +74,18 @@ type pagedRead struct {
 
 // startPagedRead answers r, whose request is message, with the page of plan.
 func (w *worker) startPagedRead(r request, message *wire.Message, plan pagePlan) {
-	if !w.acceptRequest(&r, 2*r.method.EstimateReplyBytes(message)) { // The reply is a second copy.
+	target := r.method.GetTarget(message)
+	account := w.hashAccount(target.Account, target.Bucket)
+	if !w.acceptRequest(&r, account, 0, 2*r.method.EstimateReplyBytes(message)) { // The reply is a second copy.
 		return
 	}
 	maxItems := min(cmp.Or(int(plan.maxItems), keys.MaxListKeys), keys.MaxListKeys)
-	target, p := r.method.GetTarget(message), &pagedRead{plan: plan}
+	p := &pagedRead{plan: plan}
 	cost := admission.GetPageCost(maxItems)
 	if plan.isFiltered {
 		cost = admission.GetPageCost(keys.MaxListKeys)
 	}
-	p.initialize(w, p, r, w.hashAccount(target.Account, target.Bucket), cost)
+	p.initialize(w, p, r, account, cost)
 	p.reader = p
 	if plan.startKey == nil {
 		p.finishPage("")
@@ -165,11 +167,11 @@ func (p *pagedRead) forwardTo(hop nextHop) {
 		return
 	}
 	p.forwardMessage(hop, p.plan.listing.buildRequest(p.encodeToken(), int32(p.scan.MaxItems)), func(reply *wire.Message) {
-		if page := reply.GetListReply(); page != nil {
+		if page := reply.GetListReply(); page == nil {
+			p.finish(reply)
+		} else if p.reserveValue(len(page.Items)) {
 			p.appendItems(page.Items)
 			p.finishPage(page.NextPageToken)
-		} else {
-			p.finish(reply)
 		}
 	})
 }

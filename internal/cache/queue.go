@@ -119,13 +119,14 @@ func startAcknowledgements[Entry keys.Acknowledgement](w *worker, r request, acc
 		totalCost, totalBytes = totalCost+admission.GetWriteCost(countBytes(group)), totalBytes+operationBytes+countBytes(group)
 	}
 	totalCost = w.admitter.capCost(totalCost)
-	if !w.acceptRequest(&r, totalBytes-operationBytes) {
+	if !w.acceptRequest(&r, account, totalBytes-operationBytes, 0) {
 		return
 	}
 	r.client = &replyCombiner{replier: r.client, pendingCount: len(groups)}
+	memory := r.memory
 	for index, group := range groups {
 		bucket, cost := group[0].GetBucket(), totalCost*(index+1)/len(groups)-totalCost*index/len(groups)
-		r.reservedBytes = operationBytes + countBytes(group)
+		r.memory = memory.Split(operationBytes + countBytes(group))
 		ack := w.newWrite(r, accountName, bucket, group[0].GetKey(), account, cost)
 		ack.encoded.Account = w.hashAccount(accountName, bucket)
 		encode(&ack.encoded, group)
@@ -135,8 +136,8 @@ func startAcknowledgements[Entry keys.Acknowledgement](w *worker, r request, acc
 
 // answerEmptyWrite succeeds only if the cache would accept any other request.
 func (w *worker) answerEmptyWrite(r request) {
-	if w.acceptRequest(&r, 0) {
+	if w.acceptRequest(&r, 0, 0, 0) {
 		w.sendReply(r, w.replies.buildWriteReply(&wire.WriteResult{}), 0)
-		r.client.Release(r.reservedBytes)
+		w.memory.ReleaseReservation(r.client, r.memory)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/store/readpath"
 )
 
@@ -37,6 +38,8 @@ type rangeState struct {
 	// Until lagPenaltyEnd, no read waits for the replica in this process.
 	lagPenaltyEnd time.Duration
 	lateAnswer    lateAnswer
+	// silentSince has, by method.Kind, when an operation was first late after the last answer, or 0.
+	silentSince [method.KindWrite + 1]time.Duration
 	// mismatchCount counts the errors since the last success that showed route to be wrong.
 	mismatchCount int
 	isUsed        bool // since the last sweep

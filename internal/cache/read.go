@@ -135,7 +135,7 @@ func (r *read) handleBound(index int, status witnessStatus, bound routing.Positi
 }
 
 func (r *read) handleFetchResult(result candidate) {
-	if !r.reserveValue(len(result.value)) {
+	if !r.reserveValue(len(result.value) + len(result.page.GetItems())) {
 		return
 	}
 	r.fetch = nil

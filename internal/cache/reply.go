@@ -15,8 +15,7 @@ const retryAfterMilliseconds = 20
 // message.
 type replier interface {
 	SendWithin(reply *wire.Message, delay time.Duration)
-	TryReserve(byteCount int) bool
-	Release(byteCount int)
+	admission.Memory
 }
 
 // request is the envelope of a client's message and the way back to the client.
@@ -35,8 +34,9 @@ type request struct {
 	class      admission.Class
 	// limit is nil unless the account has one, and this is the first cache of the request.
 	limit *accountLimit
-	// reservedBytes is held in client's budget until the reply. deferredBytes is added to it at admission.
-	reservedBytes, deferredBytes int
+	// memory is held of client until the reply. replyBytes is added to it at admission.
+	memory     admission.Reservation
+	replyBytes int32
 }
 
 // replyMessages builds replies without allocating. Each is valid until the next of its type.

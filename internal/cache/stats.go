@@ -62,12 +62,12 @@ const (
 
 var shedReasons = [...]struct{ name, message string }{
 	shedByCache:           {"cache_limit", "the cache is overloaded, and the account has more than its share of the requests"},
-	shedByStall:           {"stalled_range", "too many requests of the account are waiting for the range"},
+	shedByStall:           {"stalled_range", "too many requests are waiting for the range"},
 	shedByStoreLimit:      {"store_limit", "the range's stores or its cell are overloaded, and the account has more than its share of the requests"},
 	shedByStore:           {"store", "the store is overloaded"},
 	shedByAccountLimit:    {"account_limit", `the account is blocked, or above the rate that "zephyr limit" has set`},
 	shedAsBackground:      {"background", "the cache has no spare capacity for a background request"},
-	shedByMemory:          {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
+	shedByMemory:          {"memory", "the account or its connection has its share of the cache's memory in requests and unread replies"},
 	shedByFullDisk:        {"disk_full", "the disk of one of the range's stores is full: delete objects or versions, without return_previous, enqueue_previous or change_label, or acknowledge garbage or changes; both wait while earlier deletes are being compacted"},
 	shedByFullChangeQueue: {"change_queue_full", "the change queue is full, so writes with change_label are refused: acknowledge changes, or raise the setting max-change-backlog"},
 }
@@ -136,7 +136,7 @@ func (h *latencyHistogram) observe(latency time.Duration) {
 type totals struct{ reads, writes, errors, hits, lookups, shed, limited uint64 }
 
 func sumTotals(workers []*worker, refusals *httpRefusals) totals {
-	t := totals{shed: refusals.otherCount.Load(), limited: refusals.limitedCount.Load()}
+	t := totals{shed: refusals.otherCount.Load() + refusals.memoryCount.Load(), limited: refusals.limitedCount.Load()}
 	for _, w := range workers {
 		s := &w.stats
 		for _, m := range method.All {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 )
 
@@ -14,9 +15,9 @@ import (
 const submitRunLength = 256
 
 // SubmitAll handles the requests of one caller that did not arrive on a connection, and takes ownership of them. It calls
-// done exactly once for the index of each, on a loop, with a reply that is valid until done returns.
-func (c *Cache) SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message)) {
-	isFirst, totalCount := c.submissions.push(requests, done)
+// done exactly once for the index of each, on a loop, with a reply that is valid until done returns. tryStall may be nil.
+func (c *Cache) SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message), tryStall admission.StallFunc) {
+	isFirst, totalCount := c.submissions.push(requests, done, tryStall)
 	if !isFirst {
 		return
 	}
@@ -56,11 +57,11 @@ type submissionQueue struct {
 	takenAt time.Duration
 }
 
-func (q *submissionQueue) push(requests []*wire.Message, done func(int, *wire.Message)) (isFirst bool, totalCount uint64) {
+func (q *submissionQueue) push(requests []*wire.Message, done func(int, *wire.Message), tryStall admission.StallFunc) (isFirst bool, totalCount uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for index, request := range requests {
-		q.pending = append(q.pending, submission{request, callbackReplier{done, index}})
+		q.pending = append(q.pending, submission{request, callbackReplier{done, tryStall, index}})
 	}
 	q.totalCount += uint64(len(requests))
 	q.callerCount++
@@ -85,13 +86,17 @@ func (q *submissionQueue) takeAll(now time.Duration) (batch []submission) {
 }
 
 type callbackReplier struct {
-	done  func(index int, reply *wire.Message)
-	index int
+	done func(index int, reply *wire.Message)
+	// tryStall is nil unless the caller divides its memory by destination.
+	tryStall admission.StallFunc
+	index    int
 }
 
 func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(r.index, reply) }
 
 // TryReserve implements replier. The caller of SubmitAll has reserved the memory.
 func (*callbackReplier) TryReserve(int) bool { return true }
+
+func (*callbackReplier) TryReserveUncontended(int) (freeBytes int, isReserved bool) { return 0, true }
 
 func (*callbackReplier) Release(int) {}

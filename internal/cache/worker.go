@@ -9,7 +9,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/control/settings"
-	"github.com/zephyrline/zephyr/internal/net/method"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -34,7 +33,9 @@ type worker struct {
 	slowLog slowLog
 	load    loadMeter
 
-	admitter    *admitter
+	admitter *admitter
+	// memory divides the memory of the clients' connections.
+	memory      admission.FairBudget
 	limiter     limiter
 	isStopping  bool
 	spanQueries spanQueryTable
@@ -93,20 +94,17 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 // HandleClose implements event.Handler. The connection's operations run to their end.
 func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWatcher(conn) }
 
-// acceptRequest reserves memory for r, or answers r with a refusal. dataBytes is what the request and its reply need
-// beyond operationBytes. A page needs them only once it has been admitted.
-func (w *worker) acceptRequest(r *request, dataBytes int) bool {
-	r.reservedBytes = operationBytes + dataBytes
-	if r.method.Kind == method.KindPage {
-		r.reservedBytes, r.deferredBytes = operationBytes, dataBytes
-	}
+// acceptRequest reserves memory for r in the share of account, or answers r with a refusal. dataBytes is what the request
+// needs beyond operationBytes. It needs replyBytes only once it has been admitted, and waits for them.
+func (w *worker) acceptRequest(r *request, account uint32, dataBytes, replyBytes int) bool {
+	r.memory.Holder, r.replyBytes = admission.Holder{Account: account, Class: r.class, IsQueued: replyBytes > 0}, int32(replyBytes)
 	switch {
 	case w.isStopping:
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
-	case !r.client.TryReserve(r.reservedBytes):
+	case !w.memory.TryReserve(r.client, &r.memory, operationBytes+dataBytes):
 		w.sendReply(*r, w.refuse(shedByMemory), 0)
 	default:
 		return true

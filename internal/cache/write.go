@@ -72,11 +72,11 @@ func (w *write) startEncoded() {
 // admitWrite returns a write with its key and account set, or nil if the request was refused.
 func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int, returnsPrevious bool) *write {
 	account, cost := w.hashAccount(accountName, bucket), admission.GetWriteCost(len(key)+bodyBytes)
-	dataBytes := len(key) + 2*bodyBytes // The connection to the store holds a second copy.
+	dataBytes, replyBytes := len(key)+2*bodyBytes, 0 // The connection to the store holds a second copy.
 	if returnsPrevious {
-		dataBytes += keys.MaxObjectBytes
+		replyBytes = keys.MaxObjectBytes
 	}
-	if !w.acceptRequest(&r, dataBytes) {
+	if !w.acceptRequest(&r, account, dataBytes, replyBytes) {
 		return nil
 	}
 	return w.newWrite(r, accountName, bucket, key, account, cost)

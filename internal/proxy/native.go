@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"sync"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -12,10 +14,13 @@ import (
 type nativeHandler struct {
 	proxy *Proxy
 	index int
+	// memory divides the memory of those connections. A call stalls on the loop of its cell, so it needs mutex.
+	mutex  sync.Mutex
+	memory admission.FairBudget
 }
 
 // HandleMessage implements event.Handler.
-func (h nativeHandler) HandleMessage(conn event.Conn, request *wire.Message) {
+func (h *nativeHandler) HandleMessage(conn event.Conn, request *wire.Message) {
 	switch m := method.Find(request); {
 	case m != nil && request.CallId != 0:
 		h.handleCall(conn, m, request)
@@ -28,11 +33,11 @@ func (h nativeHandler) HandleMessage(conn event.Conn, request *wire.Message) {
 }
 
 // HandleClose implements event.Handler. The connection's calls run to their end.
-func (nativeHandler) HandleClose(event.Conn, error) {}
+func (*nativeHandler) HandleClose(event.Conn, error) {}
 
-func (h nativeHandler) handleCall(conn event.Conn, m *method.Method, request *wire.Message) {
+func (h *nativeHandler) handleCall(conn event.Conn, m *method.Method, request *wire.Message) {
 	p, loop := h.proxy, h.proxy.loops[h.index]
-	callID, arrivedAt, reservedBytes := request.CallId, loop.Now(), callBytes+request.SizeVT()
+	callID, arrivedAt, target := request.CallId, loop.Now(), m.GetTarget(request)
 	sendReply := func(reply *wire.Message) {
 		if p.isClosed.Load() {
 			return
@@ -44,19 +49,30 @@ func (h nativeHandler) handleCall(conn event.Conn, m *method.Method, request *wi
 		}
 		conn.Send(reply)
 	}
-	if !conn.TryReserve(reservedBytes) {
-		refusal := rpc.WrapError(rpc.NewShedError("the proxy has no memory for further calls of this connection"))
+	reserved := &admission.Reservation{Holder: p.group.GetHolder(m, target, request)}
+	h.mutex.Lock()
+	isReserved := h.memory.TryReserve(conn, reserved, callBytes+request.SizeVT())
+	h.mutex.Unlock()
+	if !isReserved {
+		refusal := rpc.WrapError(rpc.NewShedError("the proxy has no memory for further calls of this account on this connection"))
 		p.countReply(m, refusal)
 		sendReply(refusal)
 		return
 	}
 	finishCall := func(reply *wire.Message) {
-		conn.Release(reservedBytes)
+		h.mutex.Lock()
+		h.memory.ReleaseReservation(conn, *reserved)
+		h.mutex.Unlock()
 		sendReply(reply)
 	}
-	if p.group.PickMember(m.GetTarget(request)) == h.index {
-		p.startCall(h.index, m, request, true, finishCall)
+	tryStall := func(cell uint32) bool {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		return reserved.IsStalled || h.memory.TryStallReservation(conn, reserved, cell)
+	}
+	if p.group.PickMember(target) == h.index {
+		p.startCall(h.index, m, request, true, finishCall, tryStall)
 	} else {
-		p.submit(request, true, func(reply *wire.Message) { loop.Post(func() { finishCall(reply) }) })
+		p.submit(request, true, func(reply *wire.Message) { loop.Post(func() { finishCall(reply) }) }, tryStall)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
@@ -24,8 +25,7 @@ const (
 	// callBytes is the memory of a call in progress, without the strings of its request. A reply needs no
 	// reservation, because it leaves in the iteration in which it arrives.
 	callBytes = 1 << 10
-	// The client's limit on outstanding calls, which is fair among accounts, must apply before the memory budget,
-	// which is fair only among connections. So it allows one call per budgetBytesPerCall.
+	// The client allows one call per budgetBytesPerCall, so that small calls of many connections leave memory for replies.
 	budgetBytesPerCall = 4 * callBytes
 	// The default number of loops is one per cpusPerLoop, up to maxDefaultLoopCount. A loop carries about 50,000 calls per
 	// second, or 20,000 on a busy host, and each further one passes more of them between threads.
@@ -58,6 +58,8 @@ type Proxy struct {
 	isClosed  atomic.Bool
 	// callCounts and failureCounts are indexed by method.Method.Index.
 	callCounts, failureCounts [method.MaxCount]prometheus.Counter
+	// These count the calls that the HTTP server has refused.
+	queueRefusalCount, memoryRefusalCount prometheus.Counter
 }
 
 // GetDefaultLoopCount returns the number of loops for the machine's usable CPUs.
@@ -78,8 +80,21 @@ func New(loops []event.Loop, config Config) *Proxy {
 	for _, m := range method.All {
 		p.callCounts[m.Index], p.failureCounts[m.Index] = calls.WithLabelValues(m.Name), failures.WithLabelValues(m.Name)
 	}
+	refusals := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "zephyr_proxy_http_refusals_total", Help: "gRPC and JSON calls, and operations of batches, that were refused before they reached the proxy's client.",
+	}, []string{"reason"})
+	p.queueRefusalCount, p.memoryRefusalCount = refusals.WithLabelValues("queue"), refusals.WithLabelValues("memory")
 	return p
 }
+
+// GetSettings implements httpapi.RefusalCounter. The proxy knows no limits of accounts.
+func (p *Proxy) GetSettings() *wire.Settings { return nil }
+
+// CountRefusal implements httpapi.RefusalCounter.
+func (p *Proxy) CountRefusal(bool) { p.queueRefusalCount.Inc() }
+
+// CountMemoryRefusal implements httpapi.RefusalCounter.
+func (p *Proxy) CountMemoryRefusal() { p.memoryRefusalCount.Inc() }
 
 // Address returns the address of the native protocol.
 func (p *Proxy) Address() string { return p.address }
@@ -106,7 +121,7 @@ func (p *Proxy) IsCrowded(index int) bool {
 // Handlers returns the handler of native callers for each loop.
 func (p *Proxy) Handlers() (handlers []event.Handler) {
 	for index := range p.loops {
-		handlers = append(handlers, nativeHandler{p, index})
+		handlers = append(handlers, &nativeHandler{proxy: p, index: index})
 	}
 	return handlers
 }
@@ -123,25 +138,27 @@ func (p *Proxy) Close() {
 // Submit takes ownership of request, a call of the method table. It calls done exactly once, on a loop, with a
 // reply that done may keep.
 func (p *Proxy) Submit(request *wire.Message, done func(reply *wire.Message)) {
-	p.submit(request, false, done)
+	p.submit(request, false, done, nil)
 }
 
-func (p *Proxy) submit(request *wire.Message, isNative bool, done func(reply *wire.Message)) {
+func (p *Proxy) submit(request *wire.Message, isNative bool, done func(reply *wire.Message), tryStall func(cell uint32) bool) {
 	m := method.Find(request)
 	index := p.group.PickMember(m.GetTarget(request))
-	p.loops[index].Post(func() { p.startCall(index, m, request, isNative, func(reply *wire.Message) { done(reply.CloneVT()) }) })
+	p.loops[index].Post(func() {
+		p.startCall(index, m, request, isNative, func(reply *wire.Message) { done(reply.CloneVT()) }, tryStall)
+	})
 }
 
 // SubmitAll implements httpapi.Backend.
-func (p *Proxy) SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message)) {
+func (p *Proxy) SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message), tryStall admission.StallFunc) {
 	for index, request := range requests {
-		p.Submit(request, func(reply *wire.Message) { done(index, reply) })
+		p.submit(request, false, func(reply *wire.Message) { done(index, reply) }, func(cell uint32) bool { return tryStall(index, cell) })
 	}
 }
 
 // startCall must run on the loop with index. The reply is valid only until done returns. Only a native caller has
 // another way to the caches, so the others wait for their return.
-func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, isNative bool, done func(reply *wire.Message)) {
+func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, isNative bool, done func(reply *wire.Message), tryStall func(cell uint32) bool) {
 	finishCall := func(reply *wire.Message) {
 		p.countReply(m, reply)
 		done(reply)
@@ -149,7 +166,7 @@ func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, is
 	if member := p.group.Members[index]; isNative && member.HasNoConnection() {
 		finishCall(rpc.NewError(wire.Code_CODE_UNAVAILABLE, cutOffMessage))
 	} else {
-		member.Call(m, request, rpc.GetTimeout(request), finishCall)
+		member.Call(m, request, rpc.GetTimeout(request), finishCall).TryStall = tryStall
 	}
 }
 

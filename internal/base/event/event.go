@@ -101,6 +101,9 @@ type Conn interface {
 	// byteCount more bytes. If so, the caller must Release them, even if the connection has closed.
 	// A reply counts against the budget by itself, from when it is sent until it has left.
 	TryReserve(byteCount int) bool
+	// TryReserveUncontended is like TryReserve while the connection is far from its share of the budget. Otherwise it
+	// reserves nothing, and returns what is left of that share, which the caller can divide among accounts. Any goroutine may call it.
+	TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool)
 	Release(byteCount int)
 	// Role returns the role in the peer's certificate, or RoleAny without TLS.
 	Role() Role

@@ -33,7 +33,7 @@ func (c *Client) startParts(m *method.Method, parts []*wire.Message, timeout tim
 	whole, deadline := &Operation{receiver: receiver}, c.loop.Now()+cmp.Or(timeout, rpc.DefaultTimeout)
 	var startPart func(index int)
 	startPart = func(index int) {
-		c.Call(m, parts[index], max(deadline-c.loop.Now(), time.Millisecond), func(reply *wire.Message) {
+		part := c.Call(m, parts[index], max(deadline-c.loop.Now(), time.Millisecond), func(reply *wire.Message) {
 			switch failure := reply.GetError(); {
 			case failure.GetCode() == wire.Code_CODE_RESOURCE_EXHAUSTED && index > 0: // That code promises that nothing changed.
 				whole.complete(nil, newPartialShedError("some entries are acknowledged, and the next were shed", failure))
@@ -45,6 +45,7 @@ func (c *Client) startParts(m *method.Method, parts []*wire.Message, timeout tim
 				startPart(index + 1)
 			}
 		})
+		part.TryStall = func(cell uint32) bool { return whole.TryStall == nil || whole.TryStall(cell) }
 	}
 	startPart(0)
 	return whole

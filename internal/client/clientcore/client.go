@@ -52,7 +52,8 @@ type Config struct {
 	// A cache that lacks CPU for packets can ask for a longer wait. A negative value disables both waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished operations at which those of the accounts with the most fail
-	// with RESOURCE_EXHAUSTED. Other accounts can exceed it by a quarter.
+	// with RESOURCE_EXHAUSTED. Other accounts can exceed it by a quarter. At that number, operations for an unavailable
+	// range or cell fail with their last error instead of waiting.
 	MaxOutstanding int
 	// MaxDirectCells is the number of cells to whose caches the client connects. One of them forwards
 	// its requests for the other cells.
@@ -170,7 +171,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	if c.isClosed {
 		return c.rejectOperation(o, newClosedError())
 	}
-	if !c.group.tryAcquireSlot(o.account) {
+	if !c.group.tryAcquireSlot(o) {
 		return c.rejectOperation(o, rpc.NewShedError(fmt.Sprintf("the client has reached its limit of %d outstanding operations", c.maxOutstanding)))
 	}
 	timeout = cmp.Or(timeout, rpc.DefaultTimeout)
@@ -203,7 +204,7 @@ func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
 func (c *Client) removeOutstanding(o *Operation) {
 	o.client = nil
 	if c.outstandingCount--; !o.isCanceled {
-		c.group.releaseSlot(o.account)
+		c.group.releaseSlot(o)
 	}
 }
 

@@ -89,6 +89,15 @@ func (g *Group) PickMember(target method.Target) int {
 	return int(cell % uint32(len(g.Members)))
 }
 
+// GetHolder returns the account and the class of request, a call of m. It is safe for concurrent use.
+func (g *Group) GetHolder(m *method.Method, target method.Target, request *wire.Message) admission.Holder {
+	holder := admission.Holder{Account: keys.HashAccount(g.accountHashKey, target.Account, target.Bucket), Class: m.Class}
+	if request.IsBackground || m.IsBackground(request) {
+		holder.Class = admission.ClassBackground
+	}
+	return holder
+}
+
 // publishRouting passes the first member's cells and seeds, which are never modified in place, to the others.
 func (g *Group) publishRouting() {
 	source := g.Members[0].router
@@ -120,14 +129,28 @@ func (g *Group) addSpans(spans []*wire.Span) {
 	g.spans.AddSpans(spans)
 }
 
-func (g *Group) tryAcquireSlot(account uint32) bool {
+func (g *Group) tryAcquireSlot(o *Operation) bool {
+	o.slot = admission.Holding{Holder: admission.Holder{Account: o.account, Class: o.class}, Cost: 1}
 	g.accountMutex.Lock()
 	defer g.accountMutex.Unlock()
-	return g.accounts.TryAcquire(account, 1)
+	return g.accounts.TryAcquire(o.slot)
 }
 
-func (g *Group) releaseSlot(account uint32) {
+// tryStall reports whether o may go on waiting for its cell, or for a range of that.
+func (g *Group) tryStall(o *Operation) bool {
+	if o.isCanceled {
+		return true
+	}
+	if o.TryStall != nil && !o.TryStall(o.cell) {
+		return false
+	}
 	g.accountMutex.Lock()
 	defer g.accountMutex.Unlock()
-	g.accounts.Release(account, 1)
+	return o.slot.IsStalled || g.accounts.TryStall(&o.slot, o.cell, o.slot.Cost)
+}
+
+func (g *Group) releaseSlot(o *Operation) {
+	g.accountMutex.Lock()
+	defer g.accountMutex.Unlock()
+	g.accounts.Release(o.slot)
 }

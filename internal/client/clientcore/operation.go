@@ -21,6 +21,10 @@ const typicalItemBytes = 1 << 10
 
 // Operation is a request with all its attempts.
 type Operation struct {
+	// TryStall may be set once the operation has started, by a caller that holds memory for it. It is called whenever the operation
+	// would go on waiting for cell, which does not answer it. If it returns false, the operation fails instead.
+	TryStall func(cell uint32) bool
+
 	// client is set while the operation is outstanding.
 	client   *Client
 	method   *method.Method
@@ -32,6 +36,8 @@ type Operation struct {
 	// account is the hash of the account of the request.
 	account uint32
 	class   admission.Class
+	// slot is held in Group.accounts while the operation is outstanding and not canceled.
+	slot admission.Holding
 	// firstAttemptAt and sentAt are the starts of the first and the latest attempt, or 0.
 	startedAt, firstAttemptAt, sentAt time.Duration
 
@@ -60,7 +66,7 @@ type Operation struct {
 // has started, or twice, because the client reuses a finished operation.
 func (o *Operation) Cancel() {
 	if o.isCanceled = true; o.client != nil {
-		o.client.group.releaseSlot(o.account)
+		o.client.group.releaseSlot(o)
 	}
 }
 

@@ -92,6 +92,8 @@ func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 		o.skipCache(failed.cache, failed.sentAt)
 	}
 	switch {
+	case failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED && failed.cache.peer.CheckResponsiveness() && !c.group.tryStall(o):
+		c.abortOperation(o, failure)
 	case failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && now-failed.sentAt >= maxBackoff:
 		// The attempt itself took longer than any backoff. Without budget the next one waits longer
 		// instead of starting later, so that it still succeeds as soon as a leader is elected.
@@ -150,7 +152,11 @@ func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error, cacheWai
 // The jitter spreads the backlog.
 func (c *Client) waitForCache(o *Operation, lastFailure *wire.Error, wait time.Duration) {
 	c.loop.After(min(addJitter(c.loop, wait), o.deadline-c.loop.Now()), func() {
-		c.resendOperation(o, lastFailure, min(2*wait, maxCacheWait))
+		if c.group.tryStall(o) {
+			c.resendOperation(o, lastFailure, min(2*wait, maxCacheWait))
+		} else {
+			c.abortOperation(o, lastFailure)
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -43,17 +44,56 @@ func (l *Lease) TryReserve(byteCount int) bool {
 	if l == nil {
 		return true
 	}
-	isAlreadyReserved := int(l.requestBytes.Load())+byteCount < requestUnitBytes
-	headroomBytes := requestFactor * byteCount
-	if byteCount >= largeRequestBytes {
-		headroomBytes = max(headroomBytes, min(headroomFactor*byteCount, (l.budget.config.CapacityBytes-smallBudgetBytes)/headroomDivisor))
-	}
-	if !isAlreadyReserved && heldFactor*l.getHeldBytes()+headroomBytes > l.budget.getFreeBytes() {
+	if !l.isAlreadyReserved(byteCount) && heldFactor*l.getHeldBytes()+l.budget.getHeadroomBytes(byteCount) > l.budget.getFreeBytes() {
 		l.budget.refusalCount.Add(1)
 		return false
 	}
 	l.Reserve(byteCount)
 	return true
+}
+
+// TryReserveUncontended is like TryReserve while half of the budget is free, and the connection has less than about half
+// of its share. Otherwise it returns how much more the connection may reserve in requests of this size.
+func (l *Lease) TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool) {
+	if l != nil && !l.isAlreadyReserved(byteCount) {
+		budgetFreeBytes, heldBytes := l.budget.getFreeBytes(), l.getHeldBytes()
+		spareBytes := budgetFreeBytes - heldFactor*heldBytes - l.budget.getHeadroomBytes(byteCount)
+		if freeBytes = spareBytes / (heldFactor + 1); freeBytes < heldBytes || 2*budgetFreeBytes < l.budget.config.CapacityBytes {
+			return freeBytes + byteCount, false
+		}
+	}
+	l.Reserve(byteCount)
+	return 0, true
+}
+
+// TryExtend is TryReserve for a request that has reservedBytes, and that may need more than the share of a connection.
+// It can take all memory that leaves the budget above low, if the connection's other requests are within their share of that.
+func (l *Lease) TryExtend(reservedBytes, byteCount int) bool {
+	if l != nil && heldFactor*(int(l.requestBytes.Load())-reservedBytes)+byteCount > l.budget.getFreeBytes()-l.budget.getLowBytes() {
+		return l.TryReserve(byteCount)
+	}
+	l.Reserve(byteCount)
+	return true
+}
+
+// GetMaxRequestBytes returns what TryExtend grants one request on an idle node, whose connections take an eighth of the budget.
+func (l *Lease) GetMaxRequestBytes() int {
+	if l == nil {
+		return math.MaxInt
+	}
+	return l.budget.config.CapacityBytes/8*7 - l.budget.getLowBytes()
+}
+
+func (l *Lease) isAlreadyReserved(byteCount int) bool {
+	return int(l.requestBytes.Load())+byteCount < requestUnitBytes
+}
+
+// getHeadroomBytes returns the free memory that a reservation of byteCount needs for its size.
+func (b *Budget) getHeadroomBytes(byteCount int) int {
+	if byteCount < largeRequestBytes {
+		return requestFactor * byteCount
+	}
+	return max(requestFactor*byteCount, min(headroomFactor*byteCount, (b.config.CapacityBytes-smallBudgetBytes)/headroomDivisor))
 }
 
 // Reserve is like TryReserve for memory that is already in use.

@@ -78,7 +78,7 @@ func (s *stream) offerHeldBody() { s.tryOffer(s.body.Bytes(), s.body.Cap()) }
 // tryOffer ends stageHeld. If it returns false, the call has been refused, and s must not be used again.
 func (s *stream) tryOffer(body []byte, bodyBytes int) bool {
 	s.endHold()
-	s.stage = stageWaiting
+	s.stage, s.head.IsBodyOffered = stageWaiting, s.isRequestComplete
 	refusal := s.conn.gate.Offer(&s.head.Request, body, s.headBytes+bodyBytes, s)
 	if refusal == nil {
 		return true

@@ -70,6 +70,11 @@ func (c *conn) isClient() bool { return c.decoder.policy != nil }
 // TryReserve implements event.Conn.
 func (c *conn) TryReserve(byteCount int) bool { return c.lease.TryReserve(byteCount) }
 
+// TryReserveUncontended implements event.Conn.
+func (c *conn) TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool) {
+	return c.lease.TryReserveUncontended(byteCount)
+}
+
 // Release implements event.Conn.
 func (c *conn) Release(byteCount int) { c.lease.Release(byteCount) }
 

@@ -65,6 +65,8 @@ type Request struct {
 	// ContentLength is -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
+	// IsBodyOffered is set if Gate.Offer gets the whole body.
+	IsBodyOffered bool
 	// Ticket is nil unless a Gate has started the request.
 	Ticket Ticket
 }

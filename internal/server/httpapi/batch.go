@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,6 +24,8 @@ const (
 	maxBatchMessageBytes  = 512
 	// batchOperationBytes is the state of an operation, here and in the backend, and a result without an object.
 	batchOperationBytes = 2 << 10
+	// maxOperationBytes includes an object, and endedOperationBytes is what an operation keeps besides its reply.
+	maxOperationBytes, endedOperationBytes = batchOperationBytes + keys.MaxObjectBytes, 512
 	// typicalResultBytes is the key and the framing of a result.
 	typicalResultBytes = 96
 	// The values of a batch share allocations of up to maxValueChunkBytes.
@@ -68,6 +69,14 @@ func unwrapOperation(operation *zephyrv1.BatchOperation) batchOperation {
 	}
 }
 
+// getMaxBytes returns the memory of o while the backend has it.
+func (o batchOperation) getMaxBytes() int {
+	if o.returnsStoredObject {
+		return maxOperationBytes
+	}
+	return batchOperationBytes
+}
+
 func (o batchOperation) describe() keys.BatchOperation {
 	if o.request == nil {
 		return keys.BatchOperation{}
@@ -95,31 +104,16 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 		return nil, convertError(refusal)
 	}
 	call := s.getCall(ctx)
-	if !call.reservation.tryGrow(len(operations) * batchOperationBytes) {
-		return nil, newMemoryError()
+	if err := call.reservation.reserve(len(operations) * batchOperationBytes); err != nil {
+		return nil, err
 	}
 	timeout := min(cmp.Or(call.timeout, rpc.DefaultTimeout), maxBackendTimeout)
 	timeout -= min(timeout/10, maxBatchMargin)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
-	b := &batch{operations: operations, outcomes: make([]batchOutcome, len(operations)), finished: make(chan struct{}), ticket: call.reservation.getTicket()}
-	requests, gateWait := make([]*wire.Message, 0, len(operations)), b.ticket.getAge()
-	for index, operation := range operations {
-		if operation.returnsStoredObject && !call.reservation.tryGrow(keys.MaxObjectBytes) {
-			b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchMemoryRefusal}
-			continue
-		}
-		operation.request.IsBackground, operation.request.TimeoutMilliseconds = request.Msg.IsBackground, uint32(max(1, timeout.Milliseconds()))
-		operation.request.QueueWaitMilliseconds = uint32(gateWait.Milliseconds())
-		requests, b.submittedIndexes = append(requests, operation.request), append(b.submittedIndexes, index)
-	}
-	if b.pendingCount = len(requests); b.pendingCount > 0 {
-		b.ticket.pause()
-		s.backend.SubmitAll(requests, b.recordReply)
-		b.awaitReplies(ctx, call.reservation)
-		b.ticket.resume()
-	}
+	b := &batch{operations: operations, isBackground: request.Msg.IsBackground, backend: s.backend, reservation: call.reservation}
+	b.runOperations(ctx, timeout)
 	fields := b.appendResults(s.takeFieldBuffer(min(b.replyBytes+len(operations)*typicalResultBytes, maxBatchResponseBytes)))
 	// Writes may have been applied, so it is too late for a refusal.
 	call.reservation.grow(replyCopyCount * len(fields))
@@ -127,86 +121,13 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 }
 
 var (
-	batchMemoryRefusal = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, memoryRefusalMessage)
-	errNoBatchResult   = &wire.Error{Code: wire.Code_CODE_DEADLINE_EXCEEDED, Message: "the operation had no result at the deadline of the batch"}
-	errOmittedObject   = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: "the objects in the response have reached 3 MiB; repeat the get"}
+	errNoBatchResult = &wire.Error{Code: wire.Code_CODE_DEADLINE_EXCEEDED, Message: "the operation had no result at the deadline of the batch"}
+	errOmittedObject = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: "the objects in the response have reached 3 MiB; repeat the get"}
 	// RESOURCE_EXHAUSTED would promise that nothing changed.
 	errOmittedWriteResult = &wire.Error{
 		Code: wire.Code_CODE_UNAVAILABLE, Message: "the write was applied, but the objects in the response have reached 3 MiB; a retry with its request_id returns its result",
 	}
 )
-
-// batch is the state of one call of Batch. The backend's loops only copy the replies, and the call's goroutine encodes them.
-type batch struct {
-	operations []batchOperation
-	// submittedIndexes has the index in operations of each request that the backend has.
-	submittedIndexes []int
-	// finished is closed when pendingCount reaches 0.
-	finished chan struct{}
-	ticket   *ticket
-
-	// mutex guards the fields below. Once isClosed is set, only pendingCount changes.
-	mutex        sync.Mutex
-	isClosed     bool
-	outcomes     []batchOutcome
-	pendingCount int
-	replyBytes   int
-	// freeValues is unused memory for the values of outcomes.
-	freeValues []byte
-}
-
-// batchOutcome has the value of a successful get, or else a reply.
-type batchOutcome struct {
-	hasEnded bool
-	value    []byte
-	reply    *wire.Message
-}
-
-func (b *batch) recordReply(requestIndex int, reply *wire.Message) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.ticket.recordGrant(reply)
-	switch outcome, get := &b.outcomes[b.submittedIndexes[requestIndex]], reply.GetGetReply(); {
-	case b.isClosed:
-	case get == nil:
-		outcome.hasEnded, outcome.reply = true, reply.CloneVT()
-		b.replyBytes += reply.SizeVT()
-	default:
-		if length := len(get.Value); length > len(b.freeValues) {
-			b.freeValues = make([]byte, max(length, min(length*b.pendingCount, maxValueChunkBytes)))
-		}
-		outcome.hasEnded, outcome.value, b.freeValues = true, b.freeValues[:len(get.Value)], b.freeValues[len(get.Value):]
-		b.replyBytes += copy(outcome.value, get.Value)
-	}
-	if b.pendingCount--; b.pendingCount == 0 {
-		close(b.finished)
-	}
-}
-
-// awaitReplies returns once all operations have ended, or ctx has. It reduces reserved to what the replies take.
-func (b *batch) awaitReplies(ctx context.Context, reserved *reservation) {
-	select {
-	case <-b.finished:
-	case <-ctx.Done():
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isClosed = true
-	unusedBytes := -b.replyBytes
-	for _, index := range b.submittedIndexes {
-		if b.outcomes[index].hasEnded && b.operations[index].returnsStoredObject {
-			unusedBytes += keys.MaxObjectBytes
-		}
-	}
-	if reserved.shrink(unusedBytes); b.pendingCount > 0 {
-		// The backend works on, so the memory stays reserved until it replies.
-		detached := reserved.detach()
-		go func() {
-			<-b.finished
-			detached.resize(0)
-		}()
-	}
-}
 
 // appendResults appends the fields of the BatchResponse.
 func (b *batch) appendResults(fields []byte) []byte {

@@ -14,6 +14,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -118,7 +119,7 @@ type stallingBackend struct {
 	stalled chan func(*wire.Message)
 }
 
-func (b stallingBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+func (b stallingBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), _ admission.StallFunc) {
 	for index, request := range requests {
 		if request.GetDelete() != nil {
 			b.stalled <- func(reply *wire.Message) { done(index, reply) }

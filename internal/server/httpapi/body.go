@@ -102,8 +102,9 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 		if message, err = limits.decompressMessage(message, reserved); err != nil {
 			return nil, err
 		}
-		if request.Header.Del(encodingHeader); !reserved.tryGrow(decodedInputFactor * len(message)) {
-			return nil, newMemoryError()
+		request.Header.Del(encodingHeader)
+		if err := reserved.reserve(decodedInputFactor * len(message)); err != nil {
+			return nil, err
 		}
 	}
 	if err := reserved.waitForAdmission(request.URL.Path, message, isJSON); err != nil {
@@ -159,8 +160,10 @@ func (r *boundedGzipReader) Read(buffer []byte) (int, error) {
 	if r.outputBytes += count; r.outputBytes > r.limits.maxBytes {
 		return 0, r.limits.newOversizeError()
 	}
-	if r.outputBytes > maxRequestBytes && !r.reservation.tryGrow(count) {
-		return 0, newMemoryError()
+	if r.outputBytes > maxRequestBytes {
+		if refusal := r.reservation.reserve(count); refusal != nil {
+			return 0, refusal
+		}
 	}
 	return count, err
 }
@@ -187,14 +190,12 @@ func (l *bodyLimits) reserveElements(reserved *reservation, message []byte, isJS
 	if isJSON {
 		countElements = countJSONSeparators
 	}
-	switch count := countElements(message); {
-	case count > l.maxElementCount:
+	count := countElements(message)
+	if count > l.maxElementCount {
 		return connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("the request has %d fields, list elements and map entries; the limit is %d", count, l.maxElementCount))
-	case !reserved.tryGrow(count * decodedElementBytes):
-		return newMemoryError()
 	}
-	return nil
+	return reserved.reserve(count * decodedElementBytes)
 }
 
 // countProtobufFields counts the top level and depth levels of nested messages, each up to the first field that

@@ -18,8 +18,8 @@ func acquireSlot(ctx context.Context, semaphore chan<- struct{}) error {
 		return nil
 	default:
 	}
-	if !getReservation(ctx).tryGrow(waitingCallBytes) {
-		return newMemoryError()
+	if err := getReservation(ctx).reserve(waitingCallBytes); err != nil {
+		return err
 	}
 	select {
 	case semaphore <- struct{}{}:

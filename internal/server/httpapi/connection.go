@@ -110,7 +110,7 @@ type connection struct {
 	pendingInputBytes int
 	// pacedBytes is the buffer of input.
 	pacedBytes int
-	// unreadBytes has the memory of the calls that are writing their response, by demand.getMemoryKey.
+	// unreadBytes has the memory of the calls that are writing their response, by demand.getFlowKey.
 	unreadBytes intmap.Map[int]
 	// waits counts the reads and writes that handlers are blocked in, oldest first.
 	waits []waitGroup

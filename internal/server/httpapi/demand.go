@@ -20,16 +20,31 @@ const typicalOperationBytes, maxBatchCost = 64, 256
 type demand struct {
 	work                       admission.Work
 	waitingBytes, runningBytes int
+	// operationBytes is the part of runningBytes that is for the operations of a Batch, and 0 for other calls.
+	operationBytes int
+	// operationCount is the number of those operations, once the Batch has been decoded.
+	operationCount int
+	// hasSeveralAccounts is set for a Batch whose operations may not all have the account of work.
+	hasSeveralAccounts bool
 }
 
-// getMemoryKey keeps an account's writes that wait for a leader from taking the memory of its reads.
-func (d *demand) getMemoryKey() uint32 { return d.work.Account + d.work.Lane }
+// getFlowKey tells the accounts and kinds of calls apart.
+func (d *demand) getFlowKey() uint32 { return d.work.Account + d.work.Lane }
+
+// assignFlow makes a Batch wait for its decoding in a flow of conn, unless the whole request has shown that it has one account.
+// Its operations then pass the gate in the flows of their own accounts.
+func (d *demand) assignFlow(conn *connection, isWholeRequest bool) {
+	if d.operationBytes > 0 && (d.hasSeveralAccounts || !isWholeRequest) {
+		d.work.Account, d.hasSeveralAccounts = uint32(maphash.Comparable(accountSeed, conn.serial)), true
+		d.runningBytes, d.operationBytes = d.runningBytes-d.operationBytes, 0
+	}
+}
 
 // callShape tells where the requests of one procedure have the fields of a summary. A field number of 0 matches none.
 type callShape struct {
 	method.Properties
 	bucketField, accountField, backgroundField, limitField protowire.Number
-	// operationsField is set for a Batch, which counts for the account of its first operation.
+	// operationsField is set for a Batch.
 	operationsField protowire.Number
 }
 
@@ -65,6 +80,23 @@ type summary struct {
 	bucket, account []byte
 	maxItems        int
 	isBackground    bool
+	// hasSeveralAccounts is set if the operations of a Batch differ from the first, whose account is in account.
+	hasSeveralAccounts bool
+}
+
+func (f *summary) getAccount() []byte {
+	if len(f.account) == 0 {
+		return f.bucket
+	}
+	return f.account
+}
+
+func (f *summary) addOperation(operation *summary) {
+	if account := operation.getAccount(); f.account == nil {
+		f.account = account
+	} else if !bytes.Equal(f.account, account) {
+		f.hasSeveralAccounts = true
+	}
 }
 
 var accountSeed = maphash.MakeSeed()
@@ -77,14 +109,11 @@ func (s *callShape) estimateDemand(message []byte, isJSON bool, heldBytes int) d
 	} else {
 		fields.readProtobuf(message, s)
 	}
-	if len(fields.account) == 0 {
-		fields.account = fields.bucket
-	}
-	work := admission.Work{Account: hashAccount(fields.account), Lane: uint32(s.Kind), Class: s.Class, Cost: 1}
+	work := admission.Work{Account: hashAccount(fields.getAccount()), Lane: uint32(s.Kind), Class: s.Class, Cost: 1}
 	if fields.isBackground {
 		work.Class = admission.ClassBackground
 	}
-	replyBytes := keys.MaxObjectBytes
+	replyBytes, operationBytes := keys.MaxObjectBytes, 0
 	if s.Kind == method.KindPage {
 		if fields.maxItems <= 0 || fields.maxItems > keys.MaxListKeys {
 			fields.maxItems = keys.MaxListKeys
@@ -92,10 +121,13 @@ func (s *callShape) estimateDemand(message []byte, isJSON bool, heldBytes int) d
 		work.Cost, replyBytes = admission.GetPageCost(fields.maxItems), 2*keys.EstimatePageBytesOf(fields.maxItems)
 	} else if s.operationsField != 0 {
 		work.Cost += min(len(message)/typicalOperationBytes, maxBatchCost)
-		replyBytes = work.Cost * (batchOperationBytes + keys.MaxObjectBytes)
+		replyBytes, operationBytes = 0, work.Cost*maxOperationBytes
 	}
 	work.Cost = max(work.Cost, heldBytes/admission.BytesPerCost) // The queue bounds its memory by cost.
-	return demand{work, heldBytes, requestBytes + decodedInputFactor*len(message) + replyBytes}
+	return demand{
+		work: work, waitingBytes: heldBytes, runningBytes: requestBytes + decodedInputFactor*len(message) + replyBytes + operationBytes,
+		operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts,
+	}
 }
 
 func (f *summary) readProtobuf(message []byte, shape *callShape) {
@@ -110,8 +142,10 @@ func (f *summary) readProtobuf(message []byte, shape *callShape) {
 		case shape.limitField:
 			f.maxItems = int(reader.Integer)
 		case shape.operationsField:
-			if operation := (keys.FieldReader{Rest: reader.Data}); f.bucket == nil && operation.ReadNext() {
-				f.readProtobuf(operation.Data, operationShape)
+			if operation := (keys.FieldReader{Rest: reader.Data}); !f.hasSeveralAccounts && operation.ReadNext() {
+				var fields summary
+				fields.readProtobuf(operation.Data, operationShape)
+				f.addOperation(&fields)
 			}
 		}
 	}
@@ -122,16 +156,21 @@ func (f *summary) readJSON(rest []byte, isBatch bool) {
 	// The braces around the fields of a request, and around those of an operation in a Batch.
 	const requestDepth, operationDepth = 1, 3
 	var name []byte
+	var operation summary
+	target, targetDepth := f, requestDepth
+	if isBatch {
+		target, targetDepth = &operation, operationDepth
+	}
 	for depth := 0; len(rest) > 0; {
 		character := rest[0]
 		rest = rest[1:]
-		hasTarget := depth == requestDepth || isBatch && depth == operationDepth
 		switch character {
 		case '{':
 			depth, name = depth+1, nil
 		case '}':
-			if depth--; isBatch && depth == requestDepth { // The first operation has ended.
-				isBatch = false
+			if depth--; isBatch && depth == requestDepth {
+				f.addOperation(&operation)
+				operation = summary{}
 			}
 		case ',':
 			name = nil
@@ -141,10 +180,10 @@ func (f *summary) readJSON(rest []byte, isBatch bool) {
 			switch {
 			case name == nil:
 				name = text
-			case hasTarget && string(name) == "bucket":
-				f.bucket = text
-			case hasTarget && string(name) == "account":
-				f.account = text
+			case depth == targetDepth && string(name) == "bucket":
+				target.bucket = text
+			case depth == targetDepth && string(name) == "account":
+				target.account = text
 			}
 		case 't':
 			f.isBackground = f.isBackground || depth == requestDepth && (string(name) == "isBackground" || string(name) == "is_background")

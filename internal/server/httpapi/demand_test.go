@@ -32,7 +32,13 @@ func TestSummaryHasTheFieldsOfTheRequestInEveryEncoding(t *testing.T) {
 		},
 		{
 			zephyrv1connect.MetadataServiceBatchProcedure, &zephyrv1.BatchRequest{Operations: []*zephyrv1.BatchOperation{newPut("first"), newPut("second")}, IsBackground: true},
-			summary{bucket: []byte("first"), isBackground: true},
+			summary{account: []byte("first"), isBackground: true, hasSeveralAccounts: true},
+		},
+		{
+			zephyrv1connect.MetadataServiceBatchProcedure, &zephyrv1.BatchRequest{Operations: []*zephyrv1.BatchOperation{
+				newPut("first"), {Request: &zephyrv1.BatchOperation_Get{Get: &zephyrv1.GetRequest{Bucket: "second", Account: "first"}}}, newPut("first"),
+			}},
+			summary{account: []byte("first")},
 		},
 	} {
 		shape := callShapes[test.path]

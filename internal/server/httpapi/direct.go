@@ -120,8 +120,8 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + pageBytes + cap(c.response.Body))
 	if t := c.reservation.ticket; t != nil {
 		heldBytes := int(c.reservation.byteCount.Load())
-		conn.addUnreadBytes(t.getMemoryKey(), heldBytes)
-		defer conn.addUnreadBytes(t.getMemoryKey(), -heldBytes)
+		conn.addUnreadBytes(t.getFlowKey(), heldBytes)
+		defer conn.addUnreadBytes(t.getFlowKey(), -heldBytes)
 	}
 	defer conn.endWait(conn.beginWait())
 	writer.WriteResponse(&c.response)
@@ -139,12 +139,13 @@ func estimateHeadBytes(request *unary.Request) int {
 
 // readMessage reserves the memory of request, and returns its encoded message, which aliases c.input.
 func (c *directCall) readMessage(conn *connection, request *unary.Request, format *protocol) (encoded []byte, err error) {
-	if !c.reservation.tryGrow(estimateHeadBytes(request)) {
-		return nil, newMemoryError()
+	limits := getBodyLimits(request.Path)
+	c.reservation.isBatch = limits == batchLimits
+	if err := c.reservation.reserve(estimateHeadBytes(request)); err != nil {
+		return nil, err
 	}
 	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
 	c.boundedBody.R = &c.body
-	limits := getBodyLimits(request.Path)
 	if err := limits.readBoundedBody(&c.input, &c.boundedBody); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/net/unary"
@@ -216,7 +217,7 @@ type scriptedBackend struct {
 	submit func(done func(*wire.Message))
 }
 
-func (f scriptedBackend) SubmitAll(_ []*wire.Message, done func(int, *wire.Message)) {
+func (f scriptedBackend) SubmitAll(_ []*wire.Message, done func(int, *wire.Message), _ admission.StallFunc) {
 	f.submit(func(reply *wire.Message) { done(0, reply) })
 }
 

@@ -20,7 +20,7 @@ const (
 )
 
 // gate is the queue and the credit of a server's calls, which have no admission.Sender of their own. A call starts while
-// few calls need a CPU, its flow has credit from the backend, and the flow's running calls have their share of memory.
+// few calls need a CPU, its flow has credit from the backend, and its account has a share of the memory.
 type gate struct {
 	origin time.Time
 	// lease has the memory of the waiting calls.
@@ -42,11 +42,11 @@ type gate struct {
 
 func newGate(clients *budget.Budget) *gate {
 	capacityBytes := clients.GetUsage().CapacityBytes
-	// One flow runs calls with a quarter of the budget. One connection may have that beside a full queue and its unread replies.
+	// One account runs calls with a quarter of the budget. One connection may have that beside a full queue and its unread replies.
 	g := &gate{origin: time.Now().Add(-time.Second), lease: clients.NewPeerLease(), memory: admission.NewFairBudget(capacityBytes / 16 * 5), maxUnreadBytes: capacityBytes / 32}
 	g.queue = admission.NewQueue(capacityBytes/8/admission.BytesPerCost, admission.MaxStandingWait, func(t *ticket, _ time.Duration) {
 		g.shed = append(g.shed, t)
-		g.refusals.reportRefusal(t.work.Account)
+		g.refusals.reportRefusal(&t.demand)
 	})
 	return g
 }
@@ -61,6 +61,9 @@ type ticket struct {
 	refusal   *unary.Response
 	offeredAt time.Duration
 	flow      admission.FlowTicket
+	// memory is held from the start to the end. These two are guarded by the gate's mutex.
+	memory     admission.Holding
+	hasStarted bool
 	// queueWait is 1 ns more than the longest in the backend's replies, and 0 before the first.
 	queueWait atomic.Int64
 	state     atomic.Int32
@@ -77,7 +80,7 @@ const (
 // tryOffer returns false if the call is refused. Otherwise it calls a method of call, now or later.
 func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *unary.Response) bool {
 	work, slowConn := d.work, conn
-	if conn.hasUnreadBytes(d.getMemoryKey(), g.maxUnreadBytes) { // The account's other connections must not wait for this one.
+	if conn.hasUnreadBytes(d.getFlowKey(), g.maxUnreadBytes) { // The account's other connections must not wait for this one.
 		work.Lane = admission.GetRangeLane(conn.serial, uint8(work.Lane))
 	} else {
 		slowConn = nil
@@ -86,31 +89,40 @@ func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *un
 	defer g.mutex.Unlock()
 	backlog := g.queue.GetBacklog(work)
 	if backlog == admission.BacklogFull {
-		g.refusals.reportRefusal(work.Account)
+		g.refusals.reportRefusal(&d)
 		return false
 	}
 	t := &ticket{demand: d, gate: g, slowConn: slowConn, call: call, refusal: refusal, offeredAt: time.Since(g.origin)}
-	// A new flow passes the others, unless it is background work.
-	if (g.queue.IsEmpty() || backlog == admission.BacklogEmpty && d.work.Class != admission.ClassBackground) && g.tryStart(t) == admission.Started {
-		return true
-	}
-	work.Deadline = t.offeredAt + maxGateTime
-	g.queue.Push(work, t, t.offeredAt)
-	g.lease.Reserve(t.waitingBytes)
-	g.scheduleSweep()
+	g.startOrEnqueue(t, work, backlog, t.offeredAt)
 	return true
 }
 
-func (g *gate) tryStart(t *ticket) admission.Verdict {
-	switch {
-	case g.activeCount.Load() >= maxActiveCount:
-		return admission.ResourceFull
-	case t.slowConn != nil && t.slowConn.hasUnreadBytes(t.getMemoryKey(), g.maxUnreadBytes),
-		!g.limits.HasCredit(t.work) || !g.memory.TryAcquire(t.getMemoryKey(), t.runningBytes):
-		return admission.FlowBlocked
+// startOrEnqueue needs the mutex. work is the flow in which t waits, and backlog its state.
+func (g *gate) startOrEnqueue(t *ticket, work admission.Work, backlog admission.Backlog, now time.Duration) {
+	// A new flow passes the others, unless it is background work.
+	if (g.queue.IsEmpty() || backlog == admission.BacklogEmpty && work.Class != admission.ClassBackground) && g.tryStart(t) == admission.Started {
+		return
 	}
-	g.activeCount.Add(1)
-	t.flow = g.limits.Spend(t.work)
+	work.Deadline = t.offeredAt + maxGateTime
+	g.queue.Push(work, t, now)
+	g.lease.Reserve(t.waitingBytes)
+	g.scheduleSweep()
+}
+
+func (g *gate) tryStart(t *ticket) admission.Verdict {
+	// A larger call would leave no memory to the others. The budget of the connections has its true size.
+	t.memory = admission.Holding{Holder: admission.Holder{Account: t.work.Account, Class: t.work.Class}, Cost: min(t.runningBytes, g.memory.GetUncontendedCapacity())}
+	isActive := t.state.Load() == ticketActive // A part of a batch has no goroutine.
+	switch {
+	case isActive && g.activeCount.Load() >= maxActiveCount:
+		return admission.ResourceFull
+	case t.slowConn != nil && t.slowConn.hasUnreadBytes(t.getFlowKey(), g.maxUnreadBytes),
+		!g.limits.HasCredit(t.work) || !g.memory.TryAcquire(t.memory):
+		return admission.FlowBlocked
+	case isActive:
+		g.activeCount.Add(1)
+	}
+	t.flow, t.hasStarted = g.limits.Spend(t.work), true
 	t.call.Start(t)
 	return admission.Started
 }
@@ -171,6 +183,15 @@ func (t *ticket) End() {
 	if t == nil {
 		return
 	}
+	if t.state.Load() != ticketEnded {
+		t.gate.mutex.Lock()
+		t.release()
+		t.gate.resumeQueue()
+	}
+}
+
+// release is End with the mutex held, and without the service of the queue.
+func (t *ticket) release() {
 	g := t.gate
 	switch t.state.Swap(ticketEnded) {
 	case ticketEnded:
@@ -178,18 +199,31 @@ func (t *ticket) End() {
 	case ticketActive:
 		g.activeCount.Add(-1)
 	}
-	g.mutex.Lock()
-	g.memory.Release(t.getMemoryKey(), t.runningBytes)
+	g.memory.Release(t.memory)
 	if queueWait := time.Duration(t.queueWait.Load()); queueWait == 0 {
 		t.flow.Refund()
 	} else if g.limits.Settle(t.flow, queueWait-1, time.Since(g.origin)) {
 		g.scheduleSweep()
 	}
+}
+
+// resumeQueue needs the mutex, and releases it.
+func (g *gate) resumeQueue() {
 	if g.activeCount.Load() <= maxActiveCount/2 {
 		g.serveQueue()
 	} else {
 		g.mutex.Unlock()
 	}
+}
+
+// tryStall moves the memory of t to the share of destination. It fails if the caller has left.
+func (t *ticket) tryStall(destination uint32) bool {
+	if t == nil {
+		return true
+	}
+	t.gate.mutex.Lock()
+	defer t.gate.mutex.Unlock()
+	return t.state.Load() != ticketEnded && (t.memory.IsStalled || t.gate.memory.TryStall(&t.memory, destination, t.memory.Cost))
 }
 
 // recordGrant may be called on any goroutine, but not on two at once.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
@@ -23,8 +24,9 @@ const maxReflectionBytes = 4 << 10
 // Backend answers requests. *cache.Cache implements it.
 type Backend interface {
 	// SubmitAll takes ownership of requests, but not of their slice. It calls done exactly once with the index and the reply
-	// of each, by about its timeout. done does not block, and a reply is valid only until it returns.
-	SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message))
+	// of each, by about its timeout. done does not block, and a reply is valid only until it returns. A request whose range or
+	// cell does not answer is passed to tryStall before its reply, and ends early if that returns false.
+	SubmitAll(requests []*wire.Message, done func(index int, reply *wire.Message), tryStall admission.StallFunc)
 	// Address returns the address of the native protocol.
 	Address() string
 	// GetClusterID returns 0 until the backend has found its cluster.

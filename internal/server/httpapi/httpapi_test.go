@@ -17,6 +17,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -25,7 +26,7 @@ import (
 // backendFunc answers at once.
 type backendFunc func(request *wire.Message) *wire.Message
 
-func (f backendFunc) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+func (f backendFunc) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), _ admission.StallFunc) {
 	for index, request := range requests {
 		done(index, f(request))
 	}
@@ -176,7 +177,7 @@ func TestResponsesAreNotCompressed(t *testing.T) {
 // silentBackend never replies.
 type silentBackend struct{ backendFunc }
 
-func (silentBackend) SubmitAll([]*wire.Message, func(int, *wire.Message)) {}
+func (silentBackend) SubmitAll([]*wire.Message, func(int, *wire.Message), admission.StallFunc) {}
 
 // An HTTP/1.1 client that gives up closes its sending direction first, and can still read a response.
 func TestHalfClosedConnectionGetsARetryableError(t *testing.T) {

@@ -1,10 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,21 +27,38 @@ import (
 )
 
 const (
-	getPath, putPath, batchPath = zephyrv1connect.MetadataServiceGetProcedure, zephyrv1connect.MetadataServicePutProcedure, zephyrv1connect.MetadataServiceBatchProcedure
+	putPath, batchPath = zephyrv1connect.MetadataServicePutProcedure, zephyrv1connect.MetadataServiceBatchProcedure
 	// smallBudgetBytes is the budget for clients of a cache in a store of 1 or 2 GiB.
-	smallBudgetBytes = 64 << 20
+	smallBudgetBytes    = 64 << 20
+	smallestBudgetBytes = 16 << 20
 )
 
-// partialBackend fails the requests for the bucket "unavailable" at their timeout, and sheds those for the bucket
+// partialBackend fails the requests for the bucket "unavailable" at their timeout, or when they cannot stall. It sheds those for the bucket
 // "limited" after a wait in its queue. It answers all others at once.
-type partialBackend struct{ backendFunc }
+type partialBackend struct {
+	backendFunc
+	// shedCount counts the requests that it has shed, and refusalCount those that the server has refused.
+	shedCount, refusalCount atomic.Int32
+}
 
-func (b partialBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+func (*partialBackend) GetSettings() *wire.Settings { return nil }
+
+func (b *partialBackend) CountRefusal(bool) { b.refusalCount.Add(1) }
+
+func (b *partialBackend) CountMemoryRefusal() { b.refusalCount.Add(1) }
+
+func (b *partialBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), tryStall admission.StallFunc) {
 	for index, request := range requests {
 		switch request.GetGet().GetBucket() + request.GetPut().GetBucket() {
 		case "unavailable":
-			time.AfterFunc(rpc.GetTimeout(request), func() { done(index, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "no leader")) })
+			time.AfterFunc(admission.MaxStandingWait, func() {
+				if tryStall(index, 2) {
+					time.Sleep(rpc.GetTimeout(request) - admission.MaxStandingWait)
+				}
+				done(index, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "no leader"))
+			})
 		case "limited":
+			b.shedCount.Add(1)
 			refusal := rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the account is at its limit")
 			admission.WriteGrant(refusal, admission.MaxStandingWait, admission.MaxStandingWait, 0)
 			time.AfterFunc(admission.MaxStandingWait, func() { done(index, refusal) })
@@ -50,40 +71,73 @@ func (b partialBackend) SubmitAll(requests []*wire.Message, done func(int, *wire
 // bubbleServer is the handler, gate and budget of a server without its sockets, for a synctest bubble.
 type bubbleServer struct {
 	handler http.Handler
-	clients *budget.Budget
-	gate    *gate
-	calls   sync.WaitGroup
+	backend *partialBackend
+	// timeoutMilliseconds, unless it is empty, is the timeout of the next calls.
+	timeoutMilliseconds string
+	clients             *budget.Budget
+	gate                *gate
+	calls               sync.WaitGroup
 }
 
-// measureInBubble returns the result of measure, which gets a new server of a partialBackend.
-func measureInBubble(t *testing.T, capacityBytes int, measure func(s *bubbleServer) int) (result int) {
+// runInBubble passes test a new server of a partialBackend, and then requires that the server holds nothing.
+func runInBubble(t *testing.T, capacityBytes int, test func(s *bubbleServer)) {
 	synctest.Test(t, func(*testing.T) {
 		mux, clients := http.NewServeMux(), budget.New(budget.Config{CapacityBytes: capacityBytes})
-		Register(mux, partialBackend{answerRequest})
-		s := &bubbleServer{handler: limitRequests(mux, nil), clients: clients, gate: newGate(clients)}
-		result = measure(s)
+		s := &bubbleServer{handler: limitRequests(mux, nil), backend: &partialBackend{backendFunc: answerRequest}, clients: clients, gate: newGate(clients)}
+		Register(mux, s.backend)
+		s.gate.refusals.counter = s.backend
+		test(s)
 		s.calls.Wait()
 		time.Sleep(rpc.DefaultTimeout) // The gate's sweeps end.
+		s.gate.mutex.Lock()
+		defer s.gate.mutex.Unlock()
+		require.True(t, s.gate.memory.IsEmpty() && s.gate.queue.IsEmpty())
+		require.Zero(t, s.gate.activeCount.Load())
+		require.Zero(t, clients.GetUsage().UsedBytes)
 	})
-	return result
 }
 
-// postJSON sends body on a new connection, and returns the HTTP status.
-func (s *bubbleServer) postJSON(path, body string) int {
+// outcomeCounts counts calls, and the operations of the batches that have results, by their code or "ok".
+type outcomeCounts struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func (c *outcomeCounts) addResponse(body []byte) {
+	type outcome struct{ Code string }
+	var response struct {
+		outcome
+		Results []struct{ Error outcome }
+	}
+	if err := json.Unmarshal(body, &response); err != nil {
+		response.Code = err.Error()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts == nil {
+		c.counts = map[string]int{}
+	}
+	if len(response.Results) == 0 {
+		c.counts[cmp.Or(response.Code, "ok")]++
+	}
+	for _, result := range response.Results {
+		c.counts[cmp.Or(result.Error.Code, "ok")]++
+	}
+}
+
+// startCall sends the JSON body, and returns once the call has ended or waits. Each call has a lease of its own, but all
+// have the same connection.serial.
+func (s *bubbleServer) startCall(path, body string, outcomes *outcomeCounts) {
 	conn := &connection{gate: s.gate, lease: s.clients.NewPeerLease(), isEstablished: true}
 	request := httptest.NewRequestWithContext(context.WithValue(context.Background(), connectionKey{}, conn), http.MethodPost, path, strings.NewReader(body))
 	request.Header.Set("Content-Type", "application/json")
-	response := httptest.NewRecorder()
-	s.handler.ServeHTTP(response, request)
-	return response.Code
-}
-
-// startCall returns once the call has ended or waits. It adds 1 to refusalCount if the call is refused as a whole.
-func (s *bubbleServer) startCall(path, body string, refusalCount *atomic.Int32) {
+	if s.timeoutMilliseconds != "" {
+		request.Header.Set("Connect-Timeout-Ms", s.timeoutMilliseconds)
+	}
 	s.calls.Go(func() {
-		if s.postJSON(path, body) == http.StatusTooManyRequests {
-			refusalCount.Add(1)
-		}
+		response := httptest.NewRecorder()
+		s.handler.ServeHTTP(response, request)
+		outcomes.addResponse(response.Body.Bytes())
 	})
 	synctest.Wait()
 }
@@ -99,81 +153,121 @@ func formatBatch(first, rest []string) string {
 	return `{"operations":[` + strings.Join(first, ",") + "," + strings.Join(rest, ",") + "]}"
 }
 
-// A proxy retries each call until its timeout, like partialBackend. See journal/bugs/waiting-calls-fill-gate.md.
-func TestKnownBugCallsOfManyAccountsForAnUnavailableCellFailThoseForAHealthyOne(t *testing.T) {
+// A proxy retries each call until its timeout, like partialBackend.
+func TestCallsForAnUnavailableCellFailNoneForAHealthyOne(t *testing.T) {
 	const callCount, callInterval = 1200, 2500 * time.Microsecond
-	countHealthyRefusals := func(accountCount int) int {
-		return measureInBubble(t, smallBudgetBytes, func(s *bubbleServer) int {
-			var otherCount, healthyCount atomic.Int32
+	for _, accountCount := range []int{1, callCount} {
+		runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
+			var waiting, healthy outcomeCounts
 			for index := range callCount {
-				s.startCall(getPath, fmt.Sprintf(`{"bucket":"unavailable","key":"a","account":"%d"}`, index%accountCount), &otherCount)
+				s.startCall(putPath, fmt.Sprintf(`{"bucket":"unavailable","key":"a","account":"%d"}`, index%accountCount), &waiting)
 				if index%20 == 0 {
-					s.startCall(getPath, `{"bucket":"healthy","key":"a"}`, &healthyCount)
+					s.startCall(putPath, `{"bucket":"healthy","key":"a","account":"0"}`, &healthy)
 				}
 				time.Sleep(callInterval)
 			}
 			s.calls.Wait()
-			t.Logf("accountCount=%d: %d of %d healthy gets were refused", accountCount, healthyCount.Load(), callCount/20)
-			return int(healthyCount.Load())
+			require.Equal(t, map[string]int{"ok": callCount / 20}, healthy.counts, "accountCount=%d", accountCount)
 		})
 	}
-	require.Zero(t, countHealthyRefusals(1), "control: the same calls belong to one account")
-	require.Positive(t, countHealthyRefusals(callCount))
 }
 
-// See journal/bugs/waiting-operation-holds-batch-memory.md.
-func TestKnownBugOneOperationForAnUnavailableRangeFailsLaterBatches(t *testing.T) {
-	const batchCount, getCount = 20, 249
-	countRefusedBatches := func(putBucket string) int {
-		body := formatBatch(formatOperations("get", "healthy", getCount, ""), formatOperations("put", putBucket, 1, `,"account":"other"`))
-		return measureInBubble(t, smallBudgetBytes, func(s *bubbleServer) int {
-			var refusalCount atomic.Int32
+func TestOperationForAnUnavailableRangeFailsNoOtherOfLaterBatches(t *testing.T) {
+	const batchCount, getCount = 150, 249
+	for _, putAccount := range []string{"healthy", "other"} {
+		body := formatBatch(formatOperations("get", "healthy", getCount, ""), formatOperations("put", "unavailable", 1, `,"account":"`+putAccount+`"`))
+		runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
+			var outcomes outcomeCounts
 			for range batchCount {
-				s.startCall(batchPath, body, &refusalCount)
-				time.Sleep(100 * time.Millisecond)
+				s.startCall(batchPath, body, &outcomes)
+				time.Sleep(40 * time.Millisecond)
 			}
 			s.calls.Wait()
-			t.Logf("putBucket=%s: %d of %d batches were refused", putBucket, refusalCount.Load(), batchCount)
-			return int(refusalCount.Load())
+			failureCount := outcomes.counts["unavailable"] + outcomes.counts["deadline_exceeded"]
+			require.Equal(t, []int{batchCount * getCount, batchCount}, []int{outcomes.counts["ok"], failureCount}, "putAccount=%s: %v", putAccount, outcomes.counts)
 		})
 	}
-	require.Zero(t, countRefusedBatches("available"), "control: the range of the put is available")
-	require.Positive(t, countRefusedBatches("unavailable"))
 }
 
-// See journal/bugs/batch-shed-with-first-account.md.
-func TestKnownBugBatchIsRefusedForTheAccountOfItsFirstOperation(t *testing.T) {
-	const putCount, putsPerBatch = 600, 30
-	countRefusedBatches := func(isLimitedFirst bool) int {
-		return measureInBubble(t, smallBudgetBytes, func(s *bubbleServer) int {
-			var limitedCount, batchCount atomic.Int32
+// All batches share a connection, like those of a front end with HTTP/2.
+func TestEachOperationOfABatchCountsForItsOwnAccount(t *testing.T) {
+	const putCount, putsPerBatch, healthyCount = 600, 5, 20
+	for _, isLimitedFirst := range []bool{false, true} {
+		runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
+			var limited, batches outcomeCounts
 			for index := range putCount {
-				if s.startCall(putPath, `{"bucket":"limited","key":"a"}`, &limitedCount); index%putsPerBatch == 0 {
-					first, rest := formatOperations("put", fmt.Sprint("healthy", index), 20, ""), formatOperations("put", "limited", 1, "")
+				if s.startCall(putPath, `{"bucket":"limited","key":"a"}`, &limited); index%putsPerBatch == 0 {
+					first, rest := formatOperations("put", fmt.Sprint("healthy", index), healthyCount, ""), formatOperations("put", "limited", 1, "")
 					if isLimitedFirst {
 						first, rest = rest, first
 					}
-					s.startCall(batchPath, formatBatch(first, rest), &batchCount)
+					s.startCall(batchPath, formatBatch(first, rest), &batches)
 				}
 				time.Sleep(5 * time.Millisecond)
 			}
 			s.calls.Wait()
-			t.Logf("isLimitedFirst=%t: %d of %d batches were refused", isLimitedFirst, batchCount.Load(), putCount/putsPerBatch)
-			return int(batchCount.Load())
+			const batchCount = putCount / putsPerBatch
+			require.Equal(t, map[string]int{"ok": batchCount * healthyCount, "resource_exhausted": batchCount}, batches.counts)
+			require.EqualValues(t, putCount+batchCount, s.backend.shedCount.Load()+s.backend.refusalCount.Load(), "each refusal is counted once")
+			require.Positive(t, s.backend.refusalCount.Load())
 		})
 	}
-	require.Zero(t, countRefusedBatches(false), "control: the limited account's operation is the last")
-	require.Positive(t, countRefusedBatches(true))
 }
 
-// See journal/bugs/large-batch-never-fits.md.
-func TestKnownBugValidLargeBatchIsRefusedByAnIdleNode(t *testing.T) {
-	puts := formatOperations("put", "healthy", keys.MaxBatchOperations, `,"user_metadata":{"m":"`+strings.Repeat("v", 8000)+`"}`)
-	body := formatBatch(puts[:1], puts[1:])
-	require.Less(t, len(body), MaxBatchBytes)
-	getStatus := func(capacityBytes int) int {
-		return measureInBubble(t, capacityBytes, func(s *bubbleServer) int { return s.postJSON(batchPath, body) })
+func TestBatchAtItsDeadlineLeavesNoOperationInTheGate(t *testing.T) {
+	runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
+		var limited, batches outcomeCounts
+		for index := range 200 {
+			s.startCall(putPath, `{"bucket":"limited","key":"a"}`, &limited)
+			if index%5 == 0 {
+				s.timeoutMilliseconds = "30"
+				s.startCall(batchPath, formatBatch(formatOperations("put", "healthy", 1, ""), formatOperations("put", "limited", 1, "")), &batches)
+				s.timeoutMilliseconds = ""
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.calls.Wait()
+		require.Equal(t, 40, batches.counts["ok"])
+		require.Positive(t, batches.counts["deadline_exceeded"])
+	})
+}
+
+// No size between those that succeed and those that are too large is refused with a retryable error.
+func TestEachSizeOfABatchHasAFinalResultOnTheSmallestNode(t *testing.T) {
+	for _, name := range []string{"put", "get"} {
+		codes := map[string]bool{}
+		for bucketBytes := 1500; bucketBytes < 2200; bucketBytes += 50 { // The backend validates nothing.
+			operations := formatOperations(name, "healthy"+strings.Repeat("y", bucketBytes), keys.MaxBatchOperations, "")
+			runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
+				var outcomes outcomeCounts
+				s.startCall(batchPath, formatBatch(operations[:1], operations[1:]), &outcomes)
+				s.calls.Wait()
+				for code := range outcomes.counts {
+					codes[code] = true
+				}
+			})
+		}
+		require.Equal(t, map[string]bool{"ok": true, "invalid_argument": true}, codes, name)
 	}
-	require.Equal(t, http.StatusOK, getStatus(4*smallBudgetBytes), "control: the budget is larger")
-	require.Equal(t, http.StatusTooManyRequests, getStatus(smallBudgetBytes))
+}
+
+func TestLargeBatchSucceedsOnAnIdleNodeOrNamesItsLimit(t *testing.T) {
+	largePuts := formatOperations("put", "healthy", keys.MaxBatchOperations, `,"user_metadata":{"m":"`+strings.Repeat("v", 8000)+`"}`)
+	for _, test := range []struct {
+		operations    []string
+		capacityBytes int
+		expected      []string
+	}{
+		{largePuts, smallBudgetBytes, []string{"ok", "unavailable"}}, // All are applied, but a response has only 3 MiB of objects.
+		{largePuts, smallestBudgetBytes, []string{"invalid_argument"}},
+		{largePuts[:250], smallestBudgetBytes, []string{"ok"}},
+		{formatOperations("get", "healthy", keys.MaxBatchOperations, ""), smallestBudgetBytes, []string{"ok"}},
+	} {
+		runInBubble(t, test.capacityBytes, func(s *bubbleServer) {
+			var outcomes outcomeCounts
+			s.startCall(batchPath, formatBatch(test.operations[:1], test.operations[1:]), &outcomes)
+			s.calls.Wait()
+			require.Equal(t, test.expected, slices.Sorted(maps.Keys(outcomes.counts)), "%d operations, %d bytes", len(test.operations), test.capacityBytes)
+		})
+	}
 }

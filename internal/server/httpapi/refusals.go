@@ -1,17 +1,20 @@
 package httpapi
 
 import (
+	"cmp"
 	"hash/maphash"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
-// RefusalCounter is a Backend that also counts the calls which the gate refuses, and which therefore never reach it.
+// RefusalCounter is a Backend that also counts the calls which the server refuses, and which therefore never reach it.
 type RefusalCounter interface {
 	// GetSettings returns nil or the cluster's settings, which nobody modifies.
 	GetSettings() *wire.Settings
 	// CountRefusal does not block. isLimited means that the call's account has a limit.
 	CountRefusal(isLimited bool)
+	// CountMemoryRefusal is CountRefusal for a call that has found no memory.
+	CountMemoryRefusal()
 }
 
 // refusalReporter passes the refusals of a gate to counter, unless that is nil. It needs the gate's mutex.
@@ -22,7 +25,7 @@ type refusalReporter struct {
 	isLimited map[uint32]bool
 }
 
-func (r *refusalReporter) reportRefusal(account uint32) {
+func (r *refusalReporter) reportRefusal(d *demand) {
 	if r.counter == nil {
 		return
 	}
@@ -32,7 +35,14 @@ func (r *refusalReporter) reportRefusal(account uint32) {
 			r.isLimited[hashAccount([]byte(limit.Account))] = true
 		}
 	}
-	r.counter.CountRefusal(r.isLimited[account])
+	for range max(1, d.operationCount) {
+		r.counter.CountRefusal(r.isLimited[d.work.Account])
+	}
 }
 
 func hashAccount(account []byte) uint32 { return uint32(maphash.Bytes(accountSeed, account)) }
+
+// hashAccountName is hashAccount for the fields of a decoded request.
+func hashAccountName(account, bucket string) uint32 {
+	return uint32(maphash.String(accountSeed, cmp.Or(account, bucket)))
+}

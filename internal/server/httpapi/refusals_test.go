@@ -29,6 +29,8 @@ func (b *refusalCountingBackend) CountRefusal(isLimited bool) {
 	}
 }
 
+func (b *refusalCountingBackend) CountMemoryRefusal() { b.otherCount.Add(1) }
+
 func TestBackendCountsEachRefusalOfTheGate(t *testing.T) {
 	const callCount = 600
 	for _, limitedAccount := range []string{"flood", "other"} {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -26,13 +27,24 @@ func newRefusal(message string) *connect.Error {
 	return convertError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: retryAfterMilliseconds})
 }
 
-const memoryRefusalMessage = "the connection has its share of the node's memory in requests and unread replies"
+const (
+	memoryRefusalMessage = "the connection has its share of the node's memory in requests and unread replies"
+	overloadMessage      = "the node is overloaded, and the account has more than its share of the waiting calls"
+)
 
-func newOverloadError() *connect.Error {
-	return newRefusal("the node is overloaded, and the account has more than its share of the waiting calls")
+func newOverloadError() *connect.Error { return newRefusal(overloadMessage) }
+
+// refuseForMemory counts a refusal of the request of r, and returns its error.
+func (r *reservation) refuseForMemory() *connect.Error {
+	r.countMemoryRefusal()
+	return newRefusal(memoryRefusalMessage)
 }
 
-func newMemoryError() *connect.Error { return newRefusal(memoryRefusalMessage) }
+func (r *reservation) countMemoryRefusal() {
+	if r.conn != nil && r.conn.gate.refusals.counter != nil {
+		r.conn.gate.refusals.counter.CountMemoryRefusal()
+	}
+}
 
 // limitRequests reserves the memory of each request until its response has left.
 func limitRequests(next http.Handler, probePaths []string) http.Handler {
@@ -40,7 +52,7 @@ func limitRequests(next http.Handler, probePaths []string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		conn := request.Context().Value(connectionKey{}).(*connection)
 		lease, refusal := conn.recordActivity()
-		reserved := &reservation{lease: lease, conn: conn}
+		reserved := &reservation{lease: lease, conn: conn, isBatch: getBodyLimits(request.URL.Path) == batchLimits}
 		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
 		defer func() {
 			reserved.ticket.End()
@@ -62,7 +74,7 @@ func limitRequests(next http.Handler, probePaths []string) http.Handler {
 			next.ServeHTTP(limited, request)
 		} else {
 			reserved.grow(requestBytes) // The client may not read the refusal either.
-			failure := newMemoryError()
+			failure := reserved.refuseForMemory()
 			if refusal != nil {
 				failure = newRefusal(refusal.Error())
 			}
@@ -99,6 +111,8 @@ type reservation struct {
 	// conn is nil if the request needs no ticket. ticket is set once it has one.
 	conn   *connection
 	ticket *ticket
+	// isBatch is set for the only call that can need more than the share of a connection on the smallest node.
+	isBatch bool
 }
 
 // waitForAdmission passes the call at path through the gate, unless it has a ticket already.
@@ -107,6 +121,7 @@ func (r *reservation) waitForAdmission(path string, message []byte, isJSON bool)
 		return nil
 	}
 	d := callShapes[path].estimateDemand(message, isJSON, len(message))
+	d.assignFlow(r.conn, true)
 	d.waitingBytes = 0 // r has them.
 	if r.ticket = r.conn.gate.waitForTicket(r.conn, d); r.ticket == nil {
 		return newOverloadError()
@@ -131,11 +146,31 @@ func (r *reservation) tryGrow(byteCount int) bool {
 	if r == nil {
 		return true
 	}
-	isReserved := r.lease.TryReserve(byteCount)
+	isReserved := r.isBatch && r.lease.TryExtend(r.getBytes(), byteCount) || !r.isBatch && r.lease.TryReserve(byteCount)
 	if isReserved {
 		r.byteCount.Add(int64(byteCount))
 	}
 	return isReserved
+}
+
+// reserve is like tryGrow, and returns the error of the call. No retry helps a batch that an idle node would refuse too.
+func (r *reservation) reserve(byteCount int) error {
+	if r != nil && r.isBatch && r.getBytes()+byteCount > r.lease.GetMaxRequestBytes() {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
+			"the batch is too large for this node: its limit is %d bytes of memory for one request, and a batch needs about %d times its size; split the batch, or raise --memory",
+			r.lease.GetMaxRequestBytes(), decodedInputFactor+1))
+	}
+	if !r.tryGrow(byteCount) {
+		return r.refuseForMemory()
+	}
+	return nil
+}
+
+func (r *reservation) getBytes() int {
+	if r == nil {
+		return 0
+	}
+	return int(r.byteCount.Load())
 }
 
 func (r *reservation) grow(byteCount int) {
@@ -170,8 +205,10 @@ func (b *limitedBody) Read(buffer []byte) (int, error) {
 	wait := b.conn.beginWait()
 	count, err := b.ReadCloser.Read(buffer)
 	b.conn.endWait(wait)
-	if count > 0 && !b.reservation.tryGrow(decodedInputFactor*count) {
-		return 0, newMemoryError()
+	if count > 0 {
+		if refusal := b.reservation.reserve(decodedInputFactor * count); refusal != nil {
+			return 0, refusal
+		}
 	}
 	return count, err
 }

@@ -17,6 +17,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/listing"
@@ -109,7 +110,7 @@ type withholdingBackend struct {
 	withheld chan func()
 }
 
-func (b withholdingBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message)) {
+func (b withholdingBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), _ admission.StallFunc) {
 	reply := b.backendFunc(requests[0])
 	if requests[0].GetList().GetBucket() == "flood" {
 		b.withheld <- func() { done(0, reply) }

@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/net/method"
@@ -46,9 +47,10 @@ type backendCall struct {
 
 // replyReceiver passes one reply at a time from the backend to a call.
 type replyReceiver struct {
-	ticket  *ticket
-	replies chan *wire.Message
-	deliver func(int, *wire.Message)
+	ticket   *ticket
+	replies  chan *wire.Message
+	deliver  func(int, *wire.Message)
+	tryStall admission.StallFunc
 }
 
 func newReplyReceiver() *replyReceiver {
@@ -58,6 +60,7 @@ func newReplyReceiver() *replyReceiver {
 		r.ticket.resume()
 		r.replies <- reply.CloneVT()
 	}
+	r.tryStall = func(_ int, destination uint32) bool { return r.ticket.tryStall(destination) }
 	return r
 }
 
@@ -111,7 +114,7 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 	c.requests[0], c.receiver.ticket = request, c.reservation.getTicket()
 	request.QueueWaitMilliseconds = uint32(c.receiver.ticket.getAge().Milliseconds())
 	c.receiver.ticket.pause()
-	backend.SubmitAll(c.requests[:], c.receiver.deliver)
+	backend.SubmitAll(c.requests[:], c.receiver.deliver, c.receiver.tryStall)
 	c.requests[0] = nil
 	select {
 	case reply := <-c.receiver.replies:
@@ -140,8 +143,8 @@ func (s service) List(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
-	if !s.getCall(ctx).reservation.tryGrow(replyCopyCount * max(0, len(decoded)-len(items))) {
-		return nil, newMemoryError()
+	if err := s.getCall(ctx).reservation.reserve(replyCopyCount * max(0, len(decoded)-len(items))); err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(setEncodedFields(&zephyrv1.ListResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}, decoded)), nil
 }
@@ -150,8 +153,8 @@ func (s service) List(
 func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
 	call, m := s.getCall(ctx), method.Find(request)
 	reservation, replyBytes := call.reservation, m.EstimateReplyBytes(request)
-	if !reservation.tryGrow(replyBytes) {
-		return nil, newMemoryError()
+	if err := reservation.reserve(replyBytes); err != nil {
+		return nil, err
 	}
 	if m.Kind == method.KindPage {
 		reservation.grow(replyBytes) // The backend holds the page that it has fetched, and a copy for this call.
@@ -167,8 +170,8 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 	reservation.shrink(replyBytes)
 	if heldBytes := replyCopyCount * reply.SizeVT(); m.Kind == method.KindWrite {
 		reservation.grow(heldBytes)
-	} else if !reservation.tryGrow(heldBytes) {
-		return nil, newMemoryError()
+	} else if err := reservation.reserve(heldBytes); err != nil {
+		return nil, err
 	}
 	return reply, nil
 }

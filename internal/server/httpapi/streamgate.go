@@ -68,7 +68,8 @@ func (g *streamGate) Offer(request *unary.Request, body []byte, heldBytes int, c
 			refusal = g.grpcRefusal
 		}
 	}
-	if !g.conn.gate.tryOffer(g.conn, callShapes[request.Path].estimateDemand(body, strings.Contains(contentType, "json"), heldBytes), call, refusal) {
+	d := callShapes[request.Path].estimateDemand(body, strings.Contains(contentType, "json"), heldBytes)
+	if d.assignFlow(g.conn, request.IsBodyOffered && body != nil); !g.conn.gate.tryOffer(g.conn, d, call, refusal) {
 		g.conn.input.recordRefusal()
 		return refusal
 	}

@@ -135,6 +135,9 @@ func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferB
 // TryReserve implements event.Conn. A simulated process has no memory budget.
 func (c *conn) TryReserve(int) bool { return true }
 
+// TryReserveUncontended implements event.Conn.
+func (c *conn) TryReserveUncontended(int) (freeBytes int, isReserved bool) { return 0, true }
+
 func (c *conn) Release(int) {}
 
 func (c *conn) Role() event.Role { return event.RoleAny }

@@ -1,0 +1,77 @@
+package cache
+
+import (
+	"cmp"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+)
+
+// A range is silent once it has answered no operation of a kind for minSilence after one was late. Further operations then
+// stall at their first poll. Otherwise those of the last stallAge could fill the share of their account.
+const minSilence = 100 * time.Millisecond
+
+// checkSilence reports whether the range of o is silent. The caches of another cell judge their ranges themselves.
+func (o *operation) checkSilence(now time.Duration, isLate bool) bool {
+	if o.target == nil || o.isForwarded {
+		return false
+	}
+	since := &o.target.silentSince[o.method.Kind]
+	if isLate {
+		*since = cmp.Or(*since, now)
+	}
+	return *since != 0 && now-*since >= minSilence
+}
+
+// endSilence records that o ends with code.
+func (o *operation) endSilence(code wire.Code) {
+	if o.target != nil && (code == wire.Code_CODE_UNSPECIFIED || code == wire.Code_CODE_FAILED_PRECONDITION) {
+		o.target.silentSince[o.method.Kind] = 0
+	}
+}
+
+// getDestination returns the admission.Holder.Destination of o: its range, or else the cell to which it was forwarded.
+func (o *operation) getDestination() uint32 {
+	if o.target != nil {
+		return admission.GetRangeLane(o.target.tag.RangeID, 0)
+	}
+	return admission.GetRangeLane(uint64(o.forwardCell), 1)
+}
+
+// tryStall moves the running o to stageStalled, if its destination has a share for its cost and its memory. It returns false
+// if o keeps running, and other operations may lack what it holds.
+func (a *admitter) tryStall(o *operation) bool {
+	destination := o.getDestination()
+	holding := admission.Holding{Holder: admission.Holder{Account: o.account, Destination: destination, Class: o.class, IsStalled: true}, Cost: o.cost}
+	if !a.stalled.TryAcquire(holding) {
+		return 2*a.runningCost < a.maxRunningCost
+	}
+	if !o.tryStallMemory(destination) {
+		a.stalled.Release(holding)
+		return false
+	}
+	a.release(o)
+	o.stage = stageStalled
+	return true
+}
+
+func (o *operation) tryStallMemory(destination uint32) bool {
+	if p, isPage := o.task.(*pagedRead); isPage && p.scanCount == 0 && p.candidate.page == nil {
+		// reserveValue reserves what the page turns out to have.
+		o.worker.memory.ReleaseReservation(o.client, o.memory.Split(o.memory.GetBytes()-operationBytes))
+	}
+	return tryStallCaller(o.client, destination) && o.worker.memory.TryStallReservation(o.client, &o.memory, destination)
+}
+
+// tryStallCaller reports whether the caller of SubmitAll, if client is one, has a share for destination.
+func tryStallCaller(client replier, destination uint32) bool {
+	switch client := client.(type) {
+	case *replyCombiner:
+		return tryStallCaller(client.replier, destination)
+	case *callbackReplier:
+		return client.tryStall == nil || client.tryStall(client.index, destination)
+	default:
+		return true
+	}
+}

@@ -1,0 +1,231 @@
+package httpapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+var (
+	batchMemoryRefusal   = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, memoryRefusalMessage)
+	batchOverloadRefusal = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, overloadMessage)
+)
+
+// batch is the state of one call of Batch. The backend's loops only copy the replies, and the call's goroutine encodes them.
+//
+// An operation is submitted once the gate has started its part and its reply has memory. It returns that memory soon after
+// its reply, so one that waits for its range holds back neither the other operations nor later batches.
+type batch struct {
+	operations   []batchOperation
+	isBackground bool
+	backend      Backend
+	reservation  *reservation
+	admission    batchAdmission
+	// readyIndexes has the operations that wait only for memory.
+	readyIndexes []int
+	// progress is signalled when runningCount or pendingCount reaches 0.
+	progress chan struct{}
+
+	// mutex guards the fields below, and is taken before that of the gate. Once isClosed is set, only the counts change.
+	mutex    sync.Mutex
+	isClosed bool
+	outcomes []batchOutcome
+	// pendingCount counts the operations that the backend has, and runningCount those of them that have not stalled.
+	pendingCount, runningCount int
+	replyBytes                 int
+	// unusedBytes is the part of reservation that the ended operations no longer need.
+	unusedBytes int
+	// freeValues is unused memory for the values of outcomes.
+	freeValues []byte
+}
+
+// batchOutcome has the value of a successful get, or else a reply.
+type batchOutcome struct {
+	hasEnded, isStalled bool
+	value               []byte
+	reply               *wire.Message
+}
+
+// runOperations returns once all operations have ended, or ctx has, which must have a deadline of timeout. It reduces the
+// reservation to what the replies take.
+func (b *batch) runOperations(ctx context.Context, timeout time.Duration) {
+	b.outcomes, b.progress = make([]batchOutcome, len(b.operations)), make(chan struct{}, 1)
+	ticket := b.reservation.getTicket()
+	ticket.pause()
+	defer ticket.resume()
+	defer b.close()
+	b.readyIndexes = b.admission.offerOperations(ticket, b.operations)
+	ticker, startedAt := time.NewTicker(admission.SweepInterval), time.Now()
+	defer ticker.Stop()
+	for {
+		for len(b.admission.decidedParts) > 0 {
+			b.takePart(<-b.admission.decidedParts)
+		}
+		b.submitReadyOperations(timeout - time.Since(startedAt).Truncate(time.Millisecond))
+		b.mutex.Lock()
+		pendingCount, ticks := b.pendingCount, ticker.C
+		isSubmitted := len(b.readyIndexes) == 0 && b.admission.undecidedCount == 0
+		if isSubmitted && b.runningCount == 0 && pendingCount > 0 {
+			b.releaseEndedOperations()
+			b.admission.chargeStalledBytes(b.reservation.getBytes())
+			ticks = nil
+		}
+		b.mutex.Unlock()
+		if isSubmitted && pendingCount == 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case part := <-b.admission.decidedParts:
+			b.takePart(part)
+		case <-b.progress:
+		case <-ticks:
+			b.mutex.Lock()
+			b.releaseEndedOperations()
+			b.mutex.Unlock()
+		}
+	}
+}
+
+// takePart makes the operations of part ready, or refuses them.
+func (b *batch) takePart(part *batchPart) {
+	if b.admission.undecidedCount--; !part.isRefused {
+		b.readyIndexes = append(b.readyIndexes, part.indexes...)
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, index := range part.indexes {
+		b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchOverloadRefusal}
+	}
+}
+
+// submitReadyOperations leaves those without memory in readyIndexes, unless no running operation will return any.
+func (b *batch) submitReadyOperations(timeout time.Duration) {
+	if len(b.readyIndexes) == 0 {
+		return
+	}
+	requests, indexes := make([]*wire.Message, 0, len(b.readyIndexes)), make([]int, 0, len(b.readyIndexes))
+	gateWait := b.reservation.getTicket().getAge()
+	b.mutex.Lock()
+	b.shrinkReservation()
+	for ; len(b.readyIndexes) > 0; b.readyIndexes = b.readyIndexes[1:] {
+		index := b.readyIndexes[0]
+		operation := b.operations[index]
+		if operation.returnsStoredObject && !b.reservation.tryGrow(keys.MaxObjectBytes) {
+			if b.runningCount > 0 {
+				break
+			}
+			b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchMemoryRefusal}
+			b.reservation.countMemoryRefusal()
+			b.admission.getPart(index).endedCount++
+			continue
+		}
+		operation.request.IsBackground, operation.request.TimeoutMilliseconds = b.isBackground, uint32(max(1, timeout.Milliseconds()))
+		operation.request.QueueWaitMilliseconds = uint32(gateWait.Milliseconds())
+		requests, indexes = append(requests, operation.request), append(indexes, index)
+		b.pendingCount++
+		b.runningCount++
+	}
+	b.mutex.Unlock()
+	if len(requests) > 0 {
+		b.backend.SubmitAll(requests, func(requestIndex int, reply *wire.Message) { b.recordReply(indexes[requestIndex], reply) },
+			func(requestIndex int, destination uint32) bool { return b.tryStall(indexes[requestIndex], destination) })
+	}
+}
+
+func (b *batch) recordReply(index int, reply *wire.Message) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	outcome, part := &b.outcomes[index], b.admission.getPart(index)
+	part.ticket.recordGrant(reply)
+	if !b.isClosed {
+		replyBytes := b.copyReply(outcome, reply)
+		b.replyBytes += replyBytes
+		b.unusedBytes += b.operations[index].getMaxBytes() - endedOperationBytes - replyBytes
+	}
+	if b.pendingCount--; !outcome.isStalled {
+		part.endedCount++
+		b.countRunningEnd()
+	} else if b.pendingCount == 0 {
+		b.signalProgress()
+	}
+}
+
+// copyReply ends outcome, and returns the size of its copy.
+func (b *batch) copyReply(outcome *batchOutcome, reply *wire.Message) (byteCount int) {
+	get := reply.GetGetReply()
+	if outcome.hasEnded = true; get == nil {
+		outcome.reply = reply.CloneVT()
+		return reply.SizeVT()
+	}
+	if length := len(get.Value); length > len(b.freeValues) {
+		b.freeValues = make([]byte, max(length, min(length*b.pendingCount, maxValueChunkBytes)))
+	}
+	outcome.value, b.freeValues = b.freeValues[:len(get.Value)], b.freeValues[len(get.Value):]
+	return copy(outcome.value, get.Value)
+}
+
+// tryStall is the admission.StallFunc of the operation with index.
+func (b *batch) tryStall(index int, destination uint32) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	outcome := &b.outcomes[index]
+	if !b.isClosed && !outcome.isStalled && b.admission.tryStall(index, destination, b.operations[index].getMaxBytes()) {
+		outcome.isStalled = true
+		b.countRunningEnd()
+	}
+	return outcome.isStalled && !b.isClosed
+}
+
+func (b *batch) countRunningEnd() {
+	if b.runningCount--; b.runningCount == 0 {
+		b.signalProgress()
+	}
+}
+
+func (b *batch) signalProgress() {
+	select {
+	case b.progress <- struct{}{}:
+	default:
+	}
+}
+
+// releaseEndedOperations and shrinkReservation need the mutex.
+func (b *batch) releaseEndedOperations() {
+	b.shrinkReservation()
+	b.admission.releaseEndedOperations()
+}
+
+func (b *batch) shrinkReservation() {
+	b.reservation.shrink(b.unusedBytes)
+	b.unusedBytes = 0
+}
+
+// close makes outcomes final.
+func (b *batch) close() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isClosed = true
+	b.shrinkReservation()
+	if b.admission.close(); b.pendingCount == 0 {
+		return
+	}
+	// The backend works on, so the memory stays reserved until it replies.
+	detached := b.reservation.detach()
+	go func() {
+		for isPending := true; isPending; {
+			<-b.progress
+			b.mutex.Lock()
+			isPending = b.pendingCount > 0
+			b.mutex.Unlock()
+		}
+		detached.resize(0)
+	}()
+}
