@@ -49,7 +49,8 @@ type Config struct {
 	// has too many packets asks each client to space its own, by up to 1.5 s. A negative value disables all these waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished calls at which new ones of the accounts with the most
-	// fail with ErrResourceExhausted. Other accounts can exceed it by a quarter. The default is 65,536.
+	// fail with ErrResourceExhausted. Other accounts can exceed it by a quarter. At that number, calls for an unavailable
+	// range or cell fail with their last error instead of waiting until their deadline. The default is 65,536.
 	MaxOutstanding int
 	// ThreadCount is the number of event loops. They divide the cells among them, so a cluster of one cell uses one, as
 	// does a client with a Proxy. The default is one for every 16 usable CPUs.

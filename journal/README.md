@@ -94,6 +94,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [One client on several loops](client-loops.md)
 - [The cost of gRPC and HTTP/JSON](http-interfaces.md)
 - [A gate for floods over gRPC and JSON](http-gate.md)
+- [Shares of memory by account and destination](memory-shares.md)
 - [A cold start of thousands of clients](cold-start.md)
 - [Limits on what a client can make a node hold](client-limits.md)
 - [The change queue](change-queue.md)

@@ -6,6 +6,8 @@
 
 **Cause.** `acceptRequest` and `reserveValue` refuse by the connection's `Lease`, before any fair queue and whatever the account. Such a refusal has no queue wait, so the client does not limit the flood for it.
 
-**It is open.** A fix would keep a part of the lease for accounts that hold none, and report the refusal as a long wait to the account that holds much.
+**Fix.** Once a connection has half of its part of the budget, a `FairBudget` divides the rest among accounts, at a cache and at a proxy. A write that returns an object now waits in the loop's queue for that memory, like a page, so its grants limit the flood in the client. In the case that showed the bug, the flood's refusals for memory fell from 456,000 to 2,102. [The design](../memory-shares.md) has the rule and its cost.
 
-**Tests.** `TestKnownBugFloodTakesTheMemoryOfAQuietAccountOnItsConnection` runs a cache with a real budget. In its control the quiet account has its own connection.
+**Rejected on paper.** Reporting a refusal as a long wait. The successes between the refusals have no wait, so the flow's limit would not fall, while the client would repeat each refused call for free.
+
+**Tests.** `TestFloodLeavesMemoryToAQuietAccountOnItsConnection`, for each kind of request, and `TestFloodLeavesMemoryToAQuietAccountOfTheSameCaller` for the proxy.

@@ -6,6 +6,6 @@
 
 **Cause.** The proxy retries each call for 5 s, and the call keeps about 30 KB of `gate.memory` meanwhile. A `FairBudget` leaves room beside a few heavy accounts, but thousands with one call each take all of it. The Go client's `MaxOutstanding` is such a budget too.
 
-**It is open.** A fix would share the budget by cell or range as well as by account. That belongs in `admission`, once for all queues.
+**Fix.** A call whose attempt has failed moves to the share of its cell, in the client's budget and in the gate's. If that share is full, it fails with its last error. Background calls of all accounts have one share too. [The design](../memory-shares.md) has the rule and its cost.
 
-**Tests.** `TestKnownBugCallsOfManyAccountsForAnUnavailableCellFailThoseForAHealthyOne` runs the gate before a backend that answers at the timeout. In its control the waiting calls have one account.
+**Tests.** `TestCallsForAnUnavailableCellFailNoneForAHealthyOne` runs the gate, `TestCallsOfManyAccountsLeaveOutstandingOperationsToAHealthyCell` the Go client, and `TestNoOutageOrFloodTakesTheShareOfAQuietAccountAtAHealthyDestination` the budget under random outages and floods.

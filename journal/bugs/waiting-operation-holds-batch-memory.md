@@ -6,6 +6,6 @@
 
 **Cause.** The gate charges a batch about 13 KiB per operation, and holds all of it until the last operation ends. One waiting put so keeps 3 MiB for almost 5 s, and a few such batches fill the account's share.
 
-**It is open.** A fix would return each operation's bytes when its reply arrives, in the gate and in the batch's reservation.
+**Fix.** Every 10 ms a batch returns the memory of the operations that have ended, in the gate and in its reservation. An operation that stalls moves to the share of its destination, and the first takes the rest of the batch along. [The design](../memory-shares.md) has the rule and its cost.
 
-**Tests.** `TestKnownBugOneOperationForAnUnavailableRangeFailsLaterBatches`. In its control the put's range is available.
+**Tests.** `TestOperationForAnUnavailableRangeFailsNoOtherOfLaterBatches`.

@@ -6,6 +6,6 @@
 
 **Cause.** A page reserves over 512 KiB of its connection's budget, and keeps that while it waits for a leader or a barrier. `stallIfPossible` gives each pair of a range and an account a share of cost units, but leaves those bytes reserved. Later pages then wait in the admitter, whatever their range.
 
-**It is open.** A fix would release the bytes of a page without items when it stalls, or charge them to the share of its range.
+**Fix.** A page without items returns those bytes when it stalls, and reserves the true size of its result. Other operations move their bytes to the share of their range. That alone leaves the pages of the last 250 ms, and a connection has room for only 35, so the requests for a range that has gone silent stall at their first poll. [The design](../memory-shares.md) has the rule and its cost.
 
-**Tests.** `TestKnownBugListingsOfAnUnavailableRangeFailThoseOfAHealthyOne`. In its control, gets wait for the unavailable range.
+**Tests.** `TestRequestsForAnUnavailableRangeFailNoneForAHealthyOne`, for each kind of request, with one account and with many.

@@ -1,0 +1,27 @@
+# Shares of memory by account and destination
+
+[The manual](../docs/overload.md#shares-of-memory) describes the rule. It fixes five bugs: [a dead cell at a proxy](bugs/waiting-calls-fill-gate.md), [waiting pages](bugs/waiting-pages-hold-memory.md), [a waiting operation of a batch](bugs/waiting-operation-holds-batch-memory.md), [a flood on a shared connection](bugs/flood-takes-connection-memory.md), and [the first account of a batch](bugs/batch-shed-with-first-account.md).
+
+## The problem
+
+Five places divided what a request holds, each by a different key: the Go client by account, the gate by account and kind, a cache's stalled operations by the hash of account and range, and the cache's and the proxy's memory by connection. None could bound a destination, because thousands of accounts with one call each are thousands of holders.
+
+## Options
+
+All but the last were rejected on paper.
+
+| Option | Why not |
+| --- | --- |
+| Count each request for its pair of account and destination from the start | A flood over 100 ranges gets 100 shares. The gate does not know the destination, and a client knows only the cell. |
+| Limit both the account and the destination from the start | A lone flood fills its destination, and the quiet accounts of that healthy range are refused. |
+| A second budget for stalled work | It doubles the bound on memory, or halves what a lone account may run. |
+| Evict the oldest call when a new one has no memory | The gate would have to cancel calls in its backend. Old calls are also those of a slow but healthy range, whose writes would end with unknown outcomes. |
+| One budget, in which work moves from its account to its destination when it stalls | Chosen. Whoever routes a request knows best that it has stalled, and tells the owner of its memory through a `StallFunc`. |
+
+The budget admits everything up to 80% of its capacity, stalled or not. A program that sets `MaxOutstanding` to its number of goroutines therefore still waits through an election. A cache counts bytes by account only while a connection's memory is contended, so a usual request makes one call to its lease, as before.
+
+The gate's key of account and kind, and the cache's hashed key for stalled operations, are gone. The headroom that a page needs in [the lease](client-limits.md) stays, because it holds for any number of accounts.
+
+## What remains
+
+A call counts for its account until it stalls. A cache shortens that to the first poll once a range is silent. A client knows no ranges, and learns of the stall from a failed attempt: after 0.1 s if the range has no majority, and after 0.9 s if it only commits nothing. By calculation, 3,000 HTTP calls per second of the second kind fill the gate of a proxy of 1 GiB, where 580 of either kind did before.
