@@ -9,7 +9,9 @@ var limitMutants = []mutant{
 	{"datagram-skips-frame-policy", "internal/net/transport", replace("net/transport", "frameDecoder{policy: c.decoder.policy}", "frameDecoder{}")},
 	{"unread-output-is-free", "internal/net/transport", replace("net/transport", " + c.backlog.Cap()", "")},
 	{"iteration-reads-every-client", "internal/net/transport", replace("net/transport", "return s.clientWorkBytes < maxClientWorkBytes", "return true")},
-	{"cached-value-is-not-reserved", "internal/cache", replace("cache", "if missingBytes <= 0 {", "if true {")},
+	{"cached-value-is-not-reserved", "internal/cache", replace("cache", "return missingBytes <= 0 ||", "return true ||")},
+	{"stalled-work-has-no-share", "internal/client/clientcore", replace("base/admission", "	if !b.TryAcquire(stalled) {", "	if b.Charge(stalled); false {")},
+	{"connection-memory-ignores-accounts", "internal/cache", replace("base/admission", "!b.hasShare(Holding{r.Holder, byteCount}, freeBytes) ||", "freeBytes < 0 ||")},
 	{"limits-follow-routes", scenariosPackage, replace("cache", "update.Settings != nil && ", "false && ")},
-	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi", "count > 0 && !b", "false && !b")},
+	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi", "b.reservation.reserve(decodedInputFactor * count)", "b.reservation.reserve(0)")},
 }
