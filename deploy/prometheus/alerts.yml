@@ -61,11 +61,12 @@ groups:
           summary: "The {{ $labels.role }} at {{ $labels.instance }} restarted {{ $value }} times in 30 minutes."
 
       - alert: ZephyrRangesUnderReplicated
-        expr: max by (cell) (zephyr_controller_under_replicated_ranges) > 0
+        # A voter that is too slow for its load is up to date for a moment after each snapshot.
+        expr: max by (cell) (max_over_time(zephyr_controller_under_replicated_ranges[1m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Cell {{ $labels.cell }} has {{ $value }} ranges with a replica on a failed store."
+          summary: "Cell {{ $labels.cell }} has {{ $value }} ranges with a replica that lags or is on a failed store."
 
       - alert: ZephyrRangesUnderWitnessed
         expr: max by (cell) (zephyr_controller_under_witnessed_ranges) > 0

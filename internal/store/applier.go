@@ -63,6 +63,8 @@ type applyQueue struct {
 // applyHandlers receive the results of the applier's jobs.
 type applyHandlers struct {
 	onApplied func(task *applyTask, entries []jobEntry)
+	// onSampled receives the accounts that a job has sampled.
+	onSampled func(accounts []uint32)
 	// onDamage receives each task of a job that has had no effect. Its entries wait for a call of schedule.
 	onDamage func(task *applyTask, damage *storage.SpanError)
 	// onUploadMissing receives a replica that lacks the files of its next entry.
@@ -332,6 +334,7 @@ func (a *applier) finishJob(job *applyJob) {
 		a.schedule(task.replica)
 	}
 	a.replicas.changed.Signal()
+	a.handlers.onSampled(job.sampler.accounts)
 	job.reset()
 	a.idleJobs = append(a.idleJobs, job)
 	a.unblock()

@@ -27,6 +27,7 @@ type applyJob struct {
 	decoded wire.Command
 	// results backs the outcomes of entries.
 	results apply.ResultArena
+	sampler accountSampler
 }
 
 // applyTask is one replica's part of a job: a run of write entries, or one admin entry.
@@ -125,7 +126,7 @@ func (j *applyJob) reset() {
 	j.results.Reset()
 	clear(j.tasks)
 	clear(j.entries)
-	j.tasks, j.entries = j.tasks[:0], j.entries[:0]
+	j.tasks, j.entries, j.sampler.accounts = j.tasks[:0], j.entries[:0], j.sampler.accounts[:0]
 }
 
 // run is the part of a job that may run on a worker. It ends batch, which is empty, and is repeated if that fails.
@@ -136,7 +137,7 @@ func (j *applyJob) run(batch *apply.Batch, log *raftlog.Log) error {
 	for index, entries := range j.listTasks {
 		task := &j.tasks[index]
 		task.unknownEntryError = nil
-		if err := task.run(batch, log, entries, &j.decoded); errors.Is(err, knownfields.ErrUnknown) {
+		if err := task.run(batch, log, entries, &j.decoded, &j.sampler); errors.Is(err, knownfields.ErrUnknown) {
 			task.unknownEntryError = err
 		} else if err != nil {
 			return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
@@ -145,7 +146,7 @@ func (j *applyJob) run(batch *apply.Batch, log *raftlog.Log) error {
 	return batch.Commit()
 }
 
-func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry, decoded *wire.Command) (err error) {
+func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry, decoded *wire.Command, sampler *accountSampler) (err error) {
 	t.appliedCount, t.writeCount, t.deleteCount, t.deletedKeyBytes = 0, 0, 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {
@@ -171,6 +172,7 @@ func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry
 		}
 		current = entry.outcome.State
 		t.writeCount += len(command.GetWrites())
+		sampler.addEntry(command.GetWrites(), len(entry.Data))
 		t.deleteCount += entry.outcome.DeleteCount
 		t.deletedKeyBytes += entry.outcome.DeletedKeyBytes
 	}

@@ -43,7 +43,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.log = newLogWriter(s.resources, s.peers, &batching.Rounds{}, data.Log, data.BootPosition)
 	s.proposer = newProposer(s.resources, s.disk, s.load, s.log, s.isHealthy)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
-		onApplied: s.finisher.finishApplyTask, onDamage: s.finisher.handleApplyDamage,
+		onApplied: s.finisher.finishApplyTask, onSampled: s.proposer.lagThrottle.recordSamples, onDamage: s.finisher.handleApplyDamage,
 		onUploadMissing: s.lifecycle.awaitSnapshot, onUnknownEntry: s.finisher.handleUnknownEntry,
 	})
 	s.readIndexBatcher = newReadIndexBatcher(s.loop, s.witnesses.isFenced)

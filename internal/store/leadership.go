@@ -18,6 +18,8 @@ type leadership struct {
 	readIndex   readIndexQueue
 	load        rangeLoad
 	changes     changeBacklog
+	// reportsLaggingVoter is HasLaggingVoter as of the last tick.
+	reportsLaggingVoter bool
 }
 
 // execute carries out the result of an event of l.

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	reads, writes, readErrors, shed       prometheus.Counter
 	elections, splits, merges             prometheus.Counter
+	lagWaitSeconds                        prometheus.Counter
 	snapshots, snapshotBytes              prometheus.Counter
 	replicas, leaders, awakeReplicas      prometheus.Gauge
 	recoveringReplicas, divergedReplicas  prometheus.Gauge
@@ -34,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		writes:             newCounter("writes_total", "Writes proposed and applied as leader."),
 		readErrors:         newCounter("read_errors_total", "Reads that failed in the database, for example on a corrupt block."),
 		shed:               newCounter("shed_total", "Reads and writes refused because of load or a full disk."),
+		lagWaitSeconds:     newCounter("lag_wait_seconds_total", "Time in which a flood of writes was held back for a lagging voter."),
 		elections:          newCounter("elections_total", "Elections won, not counting transfers and splits."),
 		splits:             newCounter("splits_total", "Splits applied as leader."),
 		merges:             newCounter("merges_total", "Merges applied."),

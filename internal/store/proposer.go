@@ -41,6 +41,7 @@ type proposer struct {
 	// runningCost is that of the writes that are admitted and not answered. maxRunningCost bounds their memory.
 	runningCost, maxRunningCost int
 	throttle                    *writeThrottle
+	lagThrottle                 *lagThrottle
 	trigger                     *event.Trigger
 	// queue has the leaders for the next round, and round those that the current one has yet to visit.
 	queue, round []*leadership
@@ -62,7 +63,7 @@ func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, log *l
 	p.maxRunningCost = int(getMaxWriteBytes(p.config.MemoryBytes) / admission.BytesPerCost / 2)
 	p.waiting = admission.NewQueue(p.maxRunningCost, admission.MaxStandingWait, p.shedWrites)
 	p.server, p.timer = event.NewTrigger(p.loop, p.serveWaiting), event.NewTrigger(p.loop, p.serveWaiting)
-	p.throttle = newWriteThrottle(p.config.MemoryBytes)
+	p.throttle, p.lagThrottle = newWriteThrottle(p.config.MemoryBytes), newLagThrottle(p.config.MaxLogMemoryBytes)
 	p.nextBatch = takeWriteBatch()
 	p.response.Body = &wire.Message_WriteResponse{WriteResponse: &wire.WriteResponse{}}
 	p.trigger = event.NewTrigger(p.loop, p.runRound)
@@ -79,7 +80,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 		batch.cost += getWriteCost(write)
 	}
 	if !p.waiting.IsEmpty() || p.tryAdmit(batch, 0) != admission.Started {
-		p.queueWrites(batch, admission.FindMajorityAccount(len(batch.writes), func(index int) uint32 { return batch.writes[index].Account }))
+		p.queueWrites(batch, batch.findMajorityAccount())
 	}
 }
 
@@ -146,11 +147,14 @@ func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Ver
 		return admission.ResourceFull
 	case p.runningCost >= minRunningCost && r.leader.writes.checkFullness(p.maxRunningCost-p.runningCost, p.loop.Now()):
 		return admission.FlowBlocked
+	case p.lagThrottle.hasLaggingVoter(r) && p.lagThrottle.checkBlocked(batch.findMajorityAccount(), p.loop.Now()):
+		return admission.FlowBlocked
 	default:
 		if verdict := p.throttle.checkTokens(batch.cost, p.loop.Now()-batch.arrivedAt, p.loop.Now()); verdict != admission.Started {
 			return verdict
 		}
 		batch.call.QueueWait += wait
+		p.lagThrottle.recordWait(batch.account, wait, p.loop.Now())
 		p.admitWrites(r, batch)
 	}
 	return admission.Started
@@ -193,6 +197,9 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 		}
 	}
 	p.throttle.recordAdmission(batch.cost, p.loop.Now())
+	if p.lagThrottle.hasLaggingVoter(r) {
+		p.lagThrottle.chargeWrites(batch.admitted, p.loop.Now())
+	}
 	isAlone := q.runningCost == 0 && batch.arrivedAt == p.loop.Now()
 	p.runningCost += cost
 	q.runningCost += cost
@@ -219,6 +226,9 @@ func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {
 
 func (p *proposer) tick() {
 	p.rounds.UpdateInterval(p.loop.Now())
+	if p.lagThrottle.tick(p.loop.Now()); p.loop.Now() < p.lagThrottle.retentionEndsAt {
+		p.metrics.lagWaitSeconds.Add(tickInterval.Seconds())
+	}
 	liveBytes, insertedBytes := p.machine.GetRequestSizes()
 	p.throttle.tick(liveBytes, insertedBytes, p.engine.GetStatus().CommitDelayPerMebibyte, p.loop.Now())
 }

@@ -101,7 +101,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 			report.Loads = append(report.Loads, &wire.RangeLoad{
 				RangeId: rangeID, ReadsPerSecond: load.readsPerSecond, WritesPerSecond: load.writesPerSecond,
 				ScanShare: load.scanShare, SizeBytes: load.sizeBytes, BusyBuckets: load.tracker.ListBusyBuckets(),
-				ChangeBacklog: replica.leader.changes.report,
+				ChangeBacklog: replica.leader.changes.report, HasLaggingVoter: replica.leader.reportsLaggingVoter,
 			})
 		}
 	}

@@ -64,7 +64,15 @@ func (s *Store) tickReplica(r *localReplica) {
 		s.reporter.markBlocking(l.gateMonitor.Tick(l.gate), l.gateMonitor.IsStuck())
 	}
 	r.execute(r.Tick(r.hasWaitingRequests()))
-	if r.leader != nil && !r.NeedsTicks() {
+	if r.leader == nil {
+		return
+	}
+	r.leader.VisitLags(s.proposer.lagThrottle.recordLag)
+	if hasLaggingVoter := r.leader.HasLaggingVoter(); hasLaggingVoter != r.leader.reportsLaggingVoter {
+		r.leader.reportsLaggingVoter = hasLaggingVoter
+		s.reporter.markLoadChanged(r.GetRangeID())
+	}
+	if !r.NeedsTicks() {
 		r.leader.writes.releaseMemory()
 	}
 }

@@ -78,6 +78,14 @@ func (b *writeBatch) fill(c call, writes []*wire.Write) {
 	}
 }
 
+// findMajorityAccount returns the account under which b waits. Once writes are shed, that is one of the remaining ones.
+func (b *writeBatch) findMajorityAccount() uint32 {
+	if b.shedCount > 0 {
+		return b.account
+	}
+	return admission.FindMajorityAccount(len(b.writes), func(index int) uint32 { return b.writes[index].Account })
+}
+
 // dropRefusedBodies frees memory that holds no capacity, and would stay until the admitted writes are applied.
 func (b *writeBatch) dropRefusedBodies() {
 	if cap(b.data) <= maxPooledBytes {

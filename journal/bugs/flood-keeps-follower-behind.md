@@ -2,10 +2,29 @@
 
 **Found by** an independent model-run test of overload.
 
-**How it shows.** One follower ran for 15 of every 50 ms while an account flooded its range. It installed three to five snapshots and never caught up. When the leader was killed, puts failed for 10 to 12 s. The status had shown no under-replicated range in 13 of 15 samples.
+**How it showed.** One follower ran for 15 of every 50 ms while an account flooded its range. It installed three to five snapshots and never caught up. When the leader was killed, puts failed for 10 to 12 s. The status had shown no under-replicated range in 13 of 15 samples.
 
-**Cause.** Admission follows only the quorum's latency, so the flood runs at the speed of the two fast stores. `limitLogMemory` then truncates the entries that the third needs. Leaders report such a store, but only the check of a maintenance reads that report.
+**Cause.** Admission followed only the quorum's latency, so the flood ran at the speed of the two fast stores. `limitLogMemory` then truncated the entries that the third needed. Leaders reported such a store, but only the check of a maintenance read that report.
 
-**It is open.** A fix would slow a range's heaviest flows while a live voter is about to leave the log, and count a lagging voter as under-replicated. Neither has been tried.
+**Fix of the report.** A leader reports with the range's load whether a voter lacks an entry that has been committed for a second, and `AssessRange` counts that as under-replicated. The maintenance's rule, 1,024 entries or less than the log's start, was no use here: it holds for every follower right after an election, and says nothing about a range of large entries.
 
-**Tests.** `TestKnownBugFloodBesideASlowFollowerProlongsTheLossOfTheLeader` has an outage of 4.5 s with 2 MB and a slow link. `TestKnownBugStatusCountsAVoterThatNeedsASnapshotAsAReplica` shows the status. Their controls write at a rate that the follower can follow.
+**Fix of the flood.** While a running voter lags, [`lagThrottle`](../../internal/store/lagthrottle.go) makes the store's write queue skip an account that is beyond its allowance, unless the voter lacks less than half a second of the store's writes. The flood then runs at the voter's speed. The hard part was to say who is heavy, because a slow follower must not cost a steady load anything:
+
+| Rule | Why not |
+| --- | --- |
+| Wait for all voters, as the quorum's pipeline does. | A slow disk would slow every account. |
+| Hold the account with most of a range's writes. | Ranges follow buckets, so most steady tenants have a range to themselves. |
+| Hold only accounts that already wait for the quorum. | It misses a flood that the quorum can serve and the follower cannot. |
+| Allow the rate that the leadership has seen. | A store with a slow disk hands off its ranges, so the leader beside a slow follower is usually new. |
+
+These were rejected by reasoning, and not built. The allowance is instead twice the account's steady rate, which every store samples from the entries that it applies, as a follower too. The lag is summed over a store's ranges, so splits give a flood no more.
+
+A first version stopped throttling whenever the lag fell below half of the window. The backlog in the queue then passed within one tick, and pushed the follower out of the log again. So the throttle stays for a second after it has last blocked a write.
+
+**Result.** In the same test on real processes, the follower installs no snapshot, and no put of the quiet account fails, also after the kill.
+
+**Cost.** The flood is served at the follower's speed, and at a sixteenth of its rate while the follower receives a snapshot. Each applied entry costs one addition, and each 32 KiB one lookup in a map.
+
+**What remains.** A steady load can outrun a voter, by design, and the range then counts as under-replicated. So can a flood of so many accounts that each stays within its allowance, and one that the store has served without a wait for several seconds before the voter slowed down. Imports and restores are not held back.
+
+**Tests.** `TestFloodBesideASlowFollowerDoesNotProlongTheLossOfTheLeader`, `TestLastingFloodRunsAtTheSpeedOfASlowFollowerAndFailsNoQuietAccount`, `TestFloodLetsAReturningFollowerCatchUp`, `TestSteadyLoadThatOutrunsAFollowerIsServedAndCountsAsUnderReplicated` and `TestStatusCountsAVoterThatLacksAnOldEntryAsUnderReplicated`.

@@ -28,7 +28,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		isLeader:        newGauge("is_leader", "1 if this store runs its cell's controller."),
 		ranges:          newGauge("ranges", "User ranges in the cell."),
-		underReplicated: newGauge("under_replicated_ranges", "Ranges with a voter on a suspect or dead store."),
+		underReplicated: newGauge("under_replicated_ranges", "Ranges with a voter on a suspect or dead store, or one that lags by over a second."),
 		unavailable:     newGauge("unavailable_ranges", "Ranges without a majority of working replicas, or that wait for a voter. Keys that no store reports count as one."),
 		leaderless:      newGauge("leaderless_ranges", "Ranges without a known leader on a working store."),
 		underWitnessed:  newGauge("under_witnessed_ranges", "Ranges with fewer than 3 working witnesses."),

@@ -32,6 +32,8 @@ type rangeRecord struct {
 	index int
 
 	load loadEstimate
+	// hasLaggingVoter is from the last report of load.
+	hasLaggingVoter bool
 	// busyBuckets is from the last report of load. It is replaced and never modified.
 	busyBuckets                  []string
 	moveBackoff, transferBackoff backoff
@@ -101,7 +103,7 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 		if record := t.find(load.RangeId); record != nil && record.route.LeaderStoreId == store.Id {
 			record.load.addReport(store.Id, placement.DecodeLoad(load))
 			t.backlogs.setReport(record.id, load.ChangeBacklog)
-			record.busyBuckets = nil
+			record.busyBuckets, record.hasLaggingVoter = nil, load.HasLaggingVoter
 			for _, name := range load.BusyBuckets {
 				record.busyBuckets = append(record.busyBuckets, strings.ToValidUTF8(string(name), "?"))
 			}
@@ -229,7 +231,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	}
 	summary := &placement.Range{
 		ID: record.id, MovableAt: record.moveBackoff.endsAt, TransferableAt: record.transferBackoff.endsAt, MigratableAt: record.exportableAt,
-		SettledAt:     record.settledAt,
+		SettledAt: record.settledAt, HasLaggingVoter: record.hasLaggingVoter,
 		FailedTargets: record.failedTargets, TriedSuccessors: record.triedSuccessors,
 	}
 	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())

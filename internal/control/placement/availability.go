@@ -66,7 +66,7 @@ func (t *Topology) AssessRange(r *Range, replicationFactor int, isWorking func(i
 		IsWaitingForVoter: countWorking(counted) < requiredCount,
 		IsUnavailable:     voterCount <= len(r.Stores)/2 || len(r.OldStores) > 0 && countWorking(r.OldStores) <= len(r.OldStores)/2,
 		IsLeaderless:      r.Target == nil && (!isWorking(r.Leader) || r.IsLeaderUnconfirmed),
-		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending,
+		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending || r.HasLaggingVoter,
 		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,
 	}
 	if health.CanCommit() && (voterCount < len(r.Stores) || t.hasPartialFault) {

@@ -99,6 +99,8 @@ type Range struct {
 	// IsConfigurationPending means that the configuration is joint, or that a voter has not applied
 	// it. After a restart, such a range can still need the stores that it has replaced.
 	IsConfigurationPending bool
+	// HasLaggingVoter means that a voter is too far behind to replace another in a majority without an outage.
+	HasLaggingVoter bool
 
 	// IsLeaderUnconfirmed means that the store Leader does not itself report that it leads.
 	IsLeaderUnconfirmed bool

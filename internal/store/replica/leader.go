@@ -50,6 +50,7 @@ type Leader struct {
 	applyBacklogs map[uint32]uint64
 	commitTimer   commitTimer
 	protection    protectionTimer
+	lag           lagTimer
 }
 
 func (r *Replica) startLeadership() {
@@ -172,6 +173,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	l.raiseVersion()
 	r.replicatedIndex = max(r.replicatedIndex, r.raft.GetReplicatedIndex())
 	r.TruncateLog(r.replicatedIndex)
+	l.lag.advance(r.log.Commit, r.env.Clock.Now())
 	l.idleTicks++
 	if l.idleTicks >= quiesceTicks && !hasWaitingRequests && l.canQuiesce() {
 		// A follower that misses the last heartbeat times out, and its pre-vote wakes the leader.

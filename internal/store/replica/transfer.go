@@ -170,22 +170,6 @@ func (l *Leader) isCaughtUp(member *wire.Replica) bool {
 	return index > 0 && index+maxLagEntries >= l.replica.log.Commit && l.replica.isLive(member)
 }
 
-// AppendLaggingStoreIDs adds the stores, unless storeIDs has them, whose running voter is too far behind to replace another in a majority.
-func (l *Leader) AppendLaggingStoreIDs(storeIDs []uint32) []uint32 {
-	const maxLagEntries = 1024
-	r := l.replica
-	isLagging := func(index uint64) bool { return index+maxLagEntries < r.log.Commit || index < r.log.GetBase().Index() }
-	if !isLagging(r.raft.GetReplicatedIndex()) { // This needs no descriptor.
-		return storeIDs
-	}
-	for _, member := range r.GetDescriptor().Replicas {
-		if isLagging(r.raft.GetMatchIndex(member.Id)) && member.Id != r.id && member.Role != roleLearner && r.isLive(member) && !slices.Contains(storeIDs, member.Store.Id) {
-			storeIDs = append(storeIDs, member.Store.Id)
-		}
-	}
-	return storeIDs
-}
-
 func (l *Leader) recordApplyBacklog(replicaID uint32, unappliedCount uint64) {
 	switch {
 	case unappliedCount <= maxSuccessorBacklog:

@@ -2764,8 +2764,10 @@ type RangeLoad struct {
 	BusyBuckets [][]byte `protobuf:"bytes,200,rep,name=busy_buckets,json=busyBuckets,proto3" json:"busy_buckets,omitempty"`
 	// Unset if the range's change queue is known to be empty.
 	ChangeBacklog *ChangeBacklog `protobuf:"bytes,120,opt,name=change_backlog,json=changeBacklog,proto3" json:"change_backlog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A voter lacks entries that were committed over a second ago.
+	HasLaggingVoter bool `protobuf:"varint,220,opt,name=has_lagging_voter,json=hasLaggingVoter,proto3" json:"has_lagging_voter,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RangeLoad) Reset() {
@@ -2845,6 +2847,13 @@ func (x *RangeLoad) GetChangeBacklog() *ChangeBacklog {
 		return x.ChangeBacklog
 	}
 	return nil
+}
+
+func (x *RangeLoad) GetHasLaggingVoter() bool {
+	if x != nil {
+		return x.HasLaggingVoter
+	}
+	return false
 }
 
 // ChangeBacklog is a leader's last measurement of its range's change queue. All fields are 0 until it has found a record.
@@ -3228,9 +3237,11 @@ type ListCells struct {
 	// A storage key whose cell to look up, or empty.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// If set, the response needs only the records of the key's cell and of this one.
-	BriefForCell  *uint32 `protobuf:"varint,100,opt,name=brief_for_cell,json=briefForCell,proto3,oneof" json:"brief_for_cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BriefForCell *uint32 `protobuf:"varint,100,opt,name=brief_for_cell,json=briefForCell,proto3,oneof" json:"brief_for_cell,omitempty"`
+	// Asks for next_cells, and the response needs only their records. It needs cluster version 6.
+	ListsNextCells bool `protobuf:"varint,230,opt,name=lists_next_cells,json=listsNextCells,proto3" json:"lists_next_cells,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListCells) Reset() {
@@ -3277,6 +3288,13 @@ func (x *ListCells) GetBriefForCell() uint32 {
 	return 0
 }
 
+func (x *ListCells) GetListsNextCells() bool {
+	if x != nil {
+		return x.ListsNextCells
+	}
+	return false
+}
+
 type ListCellsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the removed cells.
@@ -3287,9 +3305,12 @@ type ListCellsResponse struct {
 	// The epoch of the root range that has issued the directory.
 	RootEpoch uint32 `protobuf:"varint,220,opt,name=root_epoch,json=rootEpoch,proto3" json:"root_epoch,omitempty"`
 	// From a cell: the root controller answers its reports.
-	ReachesRoot   bool `protobuf:"varint,221,opt,name=reaches_root,json=reachesRoot,proto3" json:"reaches_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReachesRoot bool `protobuf:"varint,221,opt,name=reaches_root,json=reachesRoot,proto3" json:"reaches_root,omitempty"`
+	// The cells of the next few spans from the key on, which end at next_cells_end_key.
+	NextCells       []uint32 `protobuf:"varint,230,rep,packed,name=next_cells,json=nextCells,proto3" json:"next_cells,omitempty"`
+	NextCellsEndKey []byte   `protobuf:"bytes,231,opt,name=next_cells_end_key,json=nextCellsEndKey,proto3" json:"next_cells_end_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListCellsResponse) Reset() {
@@ -3355,6 +3376,20 @@ func (x *ListCellsResponse) GetReachesRoot() bool {
 		return x.ReachesRoot
 	}
 	return false
+}
+
+func (x *ListCellsResponse) GetNextCells() []uint32 {
+	if x != nil {
+		return x.NextCells
+	}
+	return nil
+}
+
+func (x *ListCellsResponse) GetNextCellsEndKey() []byte {
+	if x != nil {
+		return x.NextCellsEndKey
+	}
+	return nil
 }
 
 // ListRanges reads one page of a cell's ranges, system ranges first.
@@ -5360,7 +5395,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"LinkHealth\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x124\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xa4\x02\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xd1\x02\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -5370,7 +5405,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"scan_share\x18\x05 \x01(\x01R\tscanShare\x12\"\n" +
 	"\fbusy_buckets\x18\xc8\x01 \x03(\fR\vbusyBuckets\x12D\n" +
-	"\x0echange_backlog\x18x \x01(\v2\x1d.zephyr.wire.v1.ChangeBacklogR\rchangeBacklog\"\x7f\n" +
+	"\x0echange_backlog\x18x \x01(\v2\x1d.zephyr.wire.v1.ChangeBacklogR\rchangeBacklog\x12+\n" +
+	"\x11has_lagging_voter\x18\xdc\x01 \x01(\bR\x0fhasLaggingVoter\"\x7f\n" +
 	"\rChangeBacklog\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x126\n" +
@@ -5402,18 +5438,22 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
 	"\x04keys\x18\x8d\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x122\n" +
 	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12>\n" +
-	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\x15\x10\x16\"[\n" +
+	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\x15\x10\x16\"\x86\x01\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
-	"\x0ebrief_for_cell\x18d \x01(\rH\x00R\fbriefForCell\x88\x01\x01B\x11\n" +
-	"\x0f_brief_for_cell\"\xbd\x01\n" +
+	"\x0ebrief_for_cell\x18d \x01(\rH\x00R\fbriefForCell\x88\x01\x01\x12)\n" +
+	"\x10lists_next_cells\x18\xe6\x01 \x01(\bR\x0elistsNextCellsB\x11\n" +
+	"\x0f_brief_for_cell\"\x8b\x02\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x1e\n" +
 	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\x12.\n" +
 	"\arecords\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\arecords\x12\x1e\n" +
 	"\n" +
 	"root_epoch\x18\xdc\x01 \x01(\rR\trootEpoch\x12\"\n" +
-	"\freaches_root\x18\xdd\x01 \x01(\bR\vreachesRoot\"d\n" +
+	"\freaches_root\x18\xdd\x01 \x01(\bR\vreachesRoot\x12\x1e\n" +
+	"\n" +
+	"next_cells\x18\xe6\x01 \x03(\rR\tnextCells\x12,\n" +
+	"\x12next_cells_end_key\x18\xe7\x01 \x01(\fR\x0fnextCellsEndKey\"d\n" +
 	"\n" +
 	"ListRanges\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x1b\n" +
