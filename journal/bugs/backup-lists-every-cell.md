@@ -2,10 +2,12 @@
 
 **Found by** an independent model-run test of cells, from the code.
 
-**How it shows.** Each segment of a backup requests a page of ranges, and each page asks every cell for up to 64 ranges. The number of segments grows with the cells too.
+**How it showed.** Each segment of a backup requests a page of ranges, and each page asked every cell for up to 64 ranges. The number of segments grows with the cells too.
 
-**Cause.** `ListRanges` with `start_key` does not use the map from spans to cells. It merges the pages of all cells, and discards what lies beyond the shortest.
+**Cause.** `ListRanges` with `start_key` did not use the map from spans to cells. It merged the pages of all cells, and discarded what lay beyond the shortest.
 
-**It is open.** A fix would ask only the cells of the next spans, and all cells only where that leaves a gap.
+**Fix.** The cache's controller names the cells of the next spans, at most 16, and the key at which those spans end. The page asks these cells and ends there. It asks the others only if the ranges leave a gap, as after a migration that the map lacks, or in an outage. The request needs version 6, so a cluster asks all cells until its upgrade is finalized.
 
-**Tests.** `TestKnownBugPageOfRangesAsksEveryCell`. Its control looks up the same range by a key.
+**Cost.** A listing of all ranges has more pages if the cells' spans alternate: one per 16 spans at worst. The time with hundreds of cells is unmeasured.
+
+**Tests.** `TestPageOfRangesAsksOnlyTheCellsOfItsKeys`, `TestPageOfRangesAsksAllCellsIfTheDirectoryIsOutdated` and `TestPageOfRangesAsksAllCellsBeforeVersion6`.

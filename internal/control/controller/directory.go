@@ -109,10 +109,31 @@ func (d *directory) handleListCells(r request, query *wire.ListCells, reachesRoo
 			return cell.Id != response.CellOfKey && cell.Id != *query.BriefForCell
 		})
 	}
+	if query.GetListsNextCells() {
+		response.NextCells, response.NextCellsEndKey = d.listNextCells(query.Key)
+		response.Records = slices.DeleteFunc(slices.Clone(response.Records), func(cell *wire.Cell) bool { return !slices.Contains(response.NextCells, cell.Id) })
+	}
 	for _, cell := range d.listCells() {
 		response.Cells = append(response.Cells, cell.Id)
 	}
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListCells{ListCells: response}})
+}
+
+// listNextCells returns the cells of the first spans from key on, and the end of the last of those spans.
+func (d *directory) listNextCells(key []byte) (cells []uint32, endKey []byte) {
+	const maxCellCount, maxSpanCount = 16, routing.SpansPerUpdate
+	spanCount := 0
+	d.Ascend(key, func(span *wire.Span) bool {
+		if !slices.Contains(cells, span.Cell) {
+			if len(cells) == maxCellCount {
+				return false
+			}
+			cells = append(cells, span.Cell)
+		}
+		endKey, spanCount = span.EndKey, spanCount+1
+		return spanCount < maxSpanCount
+	})
+	return cells, endKey
 }
 
 func (d *directory) handleLookupSpans(r request, lookup *wire.LookupSpans) {

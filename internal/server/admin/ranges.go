@@ -31,11 +31,7 @@ func (s *service) ListRanges(
 		}
 		response = s.lookUpRange(ctx, key)
 	case len(query.StartKey) > 0:
-		page := &wire.ListRanges{StartKey: storage.GetMaxKey(query.StartKey, []byte(keys.UserStart))}
-		if s.requireClusterVersion(clusterversion.V5, "start_key") == nil {
-			page.MaxCount = rangesPerCellPage
-		}
-		response = s.listRanges(ctx, s.discoverCells(ctx, nil).Cells, page)
+		response = s.listPage(ctx, storage.GetMaxKey(query.StartKey, []byte(keys.UserStart)))
 	case query.IncludeSystem:
 		response = s.listRanges(ctx, s.discoverCells(ctx, nil).Cells, &wire.ListRanges{})
 	default:
@@ -91,9 +87,55 @@ func (s *service) lookUpRange(ctx context.Context, key []byte) *zephyrv1.ListRan
 	return response
 }
 
+// listPage asks the cells of the next spans. It asks the others only if that leaves a gap, as when the directory is out of date.
+func (s *service) listPage(ctx context.Context, startKey []byte) *zephyrv1.ListRangesResponse {
+	query := &wire.ListRanges{StartKey: startKey}
+	if s.requireClusterVersion(clusterversion.V5, "start_key") == nil {
+		query.MaxCount = rangesPerCellPage
+	}
+	var directory *wire.ListCellsResponse
+	if s.requireClusterVersion(clusterversion.V6, "lists_next_cells") == nil {
+		directory, _ = s.listCells(ctx, &wire.ListCells{Key: startKey, ListsNextCells: true}, getProbeTimeout(ctx)) // It is nil after an error.
+	}
+	lists := s.fetchRangeLists(ctx, directory.GetNextCells(), query)
+	if page := mergeRangeLists(lists); len(lists) > 0 && truncatePage(page, startKey, directory.NextCellsEndKey) {
+		return page
+	}
+	otherCells := slices.DeleteFunc(s.discoverCells(ctx, nil).Cells, func(cell uint32) bool { return slices.Contains(directory.GetNextCells(), cell) })
+	return mergeRangeLists(append(lists, s.fetchRangeLists(ctx, otherCells, query)...))
+}
+
+// truncatePage ends page at endKey, unless it ends earlier. It reports whether the
+// page has all keys from startKey to its end.
+func truncatePage(page *zephyrv1.ListRangesResponse, startKey, endKey []byte) (isComplete bool) {
+	if page.NextKey != nil {
+		endKey = storage.GetMinKey(endKey, page.NextKey)
+	}
+	page.Ranges = slices.DeleteFunc(page.Ranges, func(r *zephyrv1.RangeStatus) bool { return bytes.Compare(r.StartKey, endKey) >= 0 })
+	coveredEnd := startKey
+	for _, r := range page.Ranges {
+		if bytes.Compare(r.StartKey, coveredEnd) <= 0 {
+			coveredEnd = storage.GetMaxKey(coveredEnd, r.EndKey)
+		}
+	}
+	// A range that extends beyond endKey may be outdated there, so the next page starts within it.
+	if page.NextKey = endKey; string(endKey) >= keys.UserEnd {
+		page.NextKey = nil
+	}
+	return bytes.Compare(startKey, endKey) < 0 && bytes.Compare(coveredEnd, endKey) >= 0
+}
+
 func (s *service) listRanges(ctx context.Context, cells []uint32, query *wire.ListRanges) *zephyrv1.ListRangesResponse {
+	return mergeRangeLists(s.fetchRangeLists(ctx, cells, query))
+}
+
+func (s *service) fetchRangeLists(ctx context.Context, cells []uint32, query *wire.ListRanges) []*zephyrv1.ListRangesResponse {
+	return mapConcurrently(cells, func(cell uint32) *zephyrv1.ListRangesResponse { return s.listCellRanges(ctx, cell, query) })
+}
+
+func mergeRangeLists(lists []*zephyrv1.ListRangesResponse) *zephyrv1.ListRangesResponse {
 	response := &zephyrv1.ListRangesResponse{}
-	for _, list := range mapConcurrently(cells, func(cell uint32) *zephyrv1.ListRangesResponse { return s.listCellRanges(ctx, cell, query) }) {
+	for _, list := range lists {
 		response.Ranges = append(response.Ranges, list.Ranges...)
 		response.IncompleteCells = append(response.IncompleteCells, list.IncompleteCells...)
 		if len(list.NextKey) > 0 && (response.NextKey == nil || bytes.Compare(list.NextKey, response.NextKey) < 0) {
