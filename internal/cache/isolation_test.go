@@ -138,15 +138,17 @@ func TestFloodLeavesMemoryToAQuietAccountOnItsConnection(t *testing.T) {
 }
 
 // The burst is that of TestBurstOnSlowStoresIsServedWhole. See journal/bugs/later-request-sheds-batch.md.
-func TestKnownBugLaterRequestOfItsAccountFailsABatchOnSlowStores(t *testing.T) {
+func TestLaterRequestsOfItsAccountFailNoBatchOnSlowStores(t *testing.T) {
 	const batchSize = 1000
 	for name, test := range map[string]struct {
 		start                      func(*harness, string) *call
 		serviceTime, laterInterval time.Duration
 		laterCount                 int
 	}{
-		"gets": {(*harness).startGet, 2500 * time.Microsecond, 400 * time.Millisecond, 1},
-		"puts": {(*harness).startPut, time.Millisecond, 100 * time.Millisecond, 10},
+		"gets":                 {(*harness).startGet, 2500 * time.Microsecond, 400 * time.Millisecond, 1},
+		"puts":                 {(*harness).startPut, time.Millisecond, 100 * time.Millisecond, 10},
+		"gets before a stream": {(*harness).startGet, 2500 * time.Microsecond, 10 * time.Millisecond, 200},
+		"puts before a stream": {(*harness).startPut, 2 * time.Millisecond, 10 * time.Millisecond, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			countFailures := func(laterCount int) int {
@@ -168,7 +170,7 @@ func TestKnownBugLaterRequestOfItsAccountFailsABatchOnSlowStores(t *testing.T) {
 				return failureCount
 			}
 			require.Zero(t, countFailures(0), "control: the batch is alone")
-			require.Positive(t, countFailures(test.laterCount))
+			require.Zero(t, countFailures(test.laterCount))
 		})
 	}
 }

@@ -58,6 +58,8 @@ type operationState struct {
 	routesVersion uint64
 	// forwardCache has the current attempt if isForwarded. It is nil if another worker has it.
 	forwardCache *remoteCache
+	// backlogAdvancedAt is the latest lateAnswer of an operation that arrived no later.
+	backlogAdvancedAt time.Duration
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
 	retryCount  int
@@ -93,7 +95,7 @@ func (o *operation) getStoreWork() admission.Work {
 func (o *operation) poll(now time.Duration) {
 	age, lacksLeader := now-o.arrivedAt, o.isWaitingForLeader && o.isRetryDue
 	o.stageTimes.addSample(o.getWaitStage(), age)
-	isOverdue, isLate := age >= maxAge && !o.isBacklogAdvancing(now), age >= stallAge || lacksLeader
+	isOverdue, isLate := !o.checkBacklogProgress(now) && age >= maxAge, age >= stallAge || lacksLeader
 	isRangeSilent := o.checkSilence(now, isLate)
 	holdsOthersBack := o.stage == stageRunning && (isLate || isRangeSilent) && !o.worker.admitter.tryStall(o)
 	switch {
@@ -124,9 +126,13 @@ func (o *operation) poll(now time.Duration) {
 // lateAnswer is the latest success of an operation that was at least stallAge old.
 type lateAnswer struct{ arrivedAt, answeredAt time.Duration }
 
-// isBacklogAdvancing reports whether the operations ahead of o are still being answered, as in a burst on a slow machine.
-func (o *operation) isBacklogAdvancing(now time.Duration) bool {
-	return o.target != nil && o.target.lateAnswer.arrivedAt <= o.arrivedAt && now-o.target.lateAnswer.answeredAt < maxAge && !o.worker.isStopping
+// checkBacklogProgress reports whether the operations ahead of o are still being answered, as in a burst on a slow machine.
+// Each poll calls it, so that the answer to a later operation, which has passed them, hides no progress.
+func (o *operation) checkBacklogProgress(now time.Duration) bool {
+	if o.target != nil && o.target.lateAnswer.arrivedAt <= o.arrivedAt {
+		o.backlogAdvancedAt = max(o.backlogAdvancedAt, o.target.lateAnswer.answeredAt)
+	}
+	return now-o.backlogAdvancedAt < maxAge && !o.worker.isStopping
 }
 
 // reserveValue extends the reservation of a read to a value of byteCount bytes. If that does not fit,

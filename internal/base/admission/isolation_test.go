@@ -12,7 +12,7 @@ import (
 
 // The receiver's speed falls, as that of a saturated CPU does, so the credit in flight exceeds the limit for a while.
 // See journal/bugs/quiet-account-waits-for-credit.md.
-func TestKnownBugCallsOfAQuietAccountExpireBehindTheCreditOfAFlood(t *testing.T) {
+func TestCallsOfAQuietAccountPassTheCreditOfAFlood(t *testing.T) {
 	const (
 		// creditTimeout is how long the Go client lets a call with a timeout of 1 s wait for credit.
 		creditTimeout                      = time.Second / 3
@@ -46,11 +46,11 @@ func TestKnownBugCallsOfAQuietAccountExpireBehindTheCreditOfAFlood(t *testing.T)
 		return f.shedCounts[quietAccount]
 	}
 	require.Zero(t, countQuietExpirations(finalServiceTime), "control: the receiver has a constant speed")
-	require.Positive(t, countQuietExpirations(finalServiceTime/8))
+	require.Zero(t, countQuietExpirations(finalServiceTime/8))
 }
 
 // The resource belongs to a whole store, like its tokens. See journal/bugs/flood-gets-share-per-range.md.
-func TestKnownBugFloodGetsAShareOfAQueueForEachOfItsRanges(t *testing.T) {
+func TestFloodOverManyRangesGetsOneShareOfAQueue(t *testing.T) {
 	const capacityPerMillisecond, floodPerMillisecond, quietRangeID = 6, 18, 1000
 	countQuietSheds := func(floodRangeCount int) int {
 		shedCounts, floodCount := map[uint32]int{}, 0
@@ -77,5 +77,5 @@ func TestKnownBugFloodGetsAShareOfAQueueForEachOfItsRanges(t *testing.T) {
 		return shedCounts[quietAccount]
 	}
 	require.Zero(t, countQuietSheds(1), "control: the flood has one range")
-	require.Positive(t, countQuietSheds(100))
+	require.Zero(t, countQuietSheds(100))
 }

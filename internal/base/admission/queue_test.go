@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const queueTimeout = 3 * time.Second
@@ -115,16 +117,16 @@ func TestOverloadByAccountsWithOneRequestEachIsShed(t *testing.T) {
 
 func TestBurstIsServedWholeBySlowResource(t *testing.T) {
 	f := newQueueFixture(math.MaxInt, MaxStandingWait)
-	f.push(maxBurstCount/2, Work{Account: 1, Cost: 2})
+	f.push(keys.MaxBatchOperations/2, Work{Account: 1, Cost: 2})
 	f.runFor(100*time.Millisecond, 1, func() {})
-	f.push(maxBurstCount/2, Work{Account: 1, Cost: 2})
+	f.push(keys.MaxBatchOperations/2, Work{Account: 1, Cost: 2})
 	f.runFor(2500*time.Millisecond, 1, func() {
 		if f.now%(20*time.Millisecond) == 0 {
 			f.push(1, Work{Account: 2})
 		}
 	})
 	require.Empty(t, f.shedCosts)
-	require.Equal(t, 2*maxBurstCount, f.startedCosts[1])
+	require.Equal(t, 2*keys.MaxBatchOperations, f.startedCosts[1])
 }
 
 func TestPauseShedsNothing(t *testing.T) {
@@ -171,7 +173,7 @@ func TestExtractKeepsTheRest(t *testing.T) {
 	require.Len(t, f.Extract(func(work Work) bool { return work.Cost == 1 }), 5)
 	f.runFor(time.Millisecond, 100, func() {})
 	require.Equal(t, map[uint32]int{2: 5}, f.startedCosts)
-	require.Empty(t, f.flows)
+	require.Nil(t, f.table)
 }
 
 func TestMajorityAccountIsFoundInAnyOrder(t *testing.T) {

@@ -66,6 +66,10 @@ type Sender[T any] struct {
 	pipeline Pipeline
 	// spentCost and returnedCost are cumulative. Their difference is in flight.
 	spentCost, returnedCost int
+	// regularCost is the spentCost of the last request that serveLightAccounts has not sent. That has last looked for
+	// late accounts at lightCheckedAt.
+	regularCost    int
+	lightCheckedAt time.Duration
 	// ticketCount counts the tickets that have been neither settled nor refunded.
 	ticketCount int
 	// aloneCost is the spentCost of the last request whose latency shows the distance.
@@ -160,7 +164,7 @@ func (s *Sender[T]) GetSendInterval() time.Duration { return s.sendInterval }
 // IsFlowWaiting reports whether the flow of work has enough requests for its limit to hold some back.
 func (s *Sender[T]) IsFlowWaiting(work Work) bool {
 	f := s.flows.find(work)
-	return f != nil && (float64(f.usedCost) >= min(f.window.limit, heavyFlowCost) || s.queue.flows[work.getFlowKey()] != nil)
+	return f != nil && (float64(f.usedCost) >= min(f.window.limit, heavyFlowCost) || s.queue.GetBacklog(work) != BacklogEmpty)
 }
 
 // Peek returns the waiting item that has the next turn. There must be one.
@@ -223,6 +227,7 @@ func (s *Sender[T]) spend(work Work) Ticket {
 		}
 	}
 	s.spentCost += cost
+	s.regularCost = s.spentCost
 	s.ticketCount++
 	// With a backlog, the latency shows the queue that has caused it, unless the limit can fall no further.
 	if isIdle && isSmall && (s.queue.IsEmpty() || s.pipeline.GetLimit() <= minPipelineCost) {
@@ -327,13 +332,13 @@ func (s *Sender[T]) serve() {
 	s.queue.Serve(now, func(waiting waitingItem[T], wait time.Duration) Verdict {
 		verdict := s.checkCredit(waiting.work)
 		if isFull = verdict == ResourceFull; verdict == Started {
-			reply := waiting.work // Otherwise a flow with large replies would take most of the credit.
-			reply.Cost = s.getReplyCost(reply)
-			s.queue.Charge(reply)
-			s.config.Send(waiting.item, s.spend(waiting.work), wait)
+			s.sendWaiting(waiting, wait)
 		}
 		return verdict
 	})
+	if isFull {
+		s.serveLightAccounts(now)
+	}
 	if s.queue.IsEmpty() {
 		return
 	}
@@ -344,6 +349,13 @@ func (s *Sender[T]) serve() {
 	if isFull && s.getUsedCost() > 0 && now-s.returnedAt >= SweepInterval+2*s.roundTrip+s.sendInterval {
 		s.sendProbe()
 	}
+}
+
+func (s *Sender[T]) sendWaiting(waiting waitingItem[T], wait time.Duration) {
+	reply := waiting.work // Otherwise a flow with large replies would take most of the credit.
+	reply.Cost = s.getReplyCost(reply)
+	s.queue.Charge(reply)
+	s.config.Send(waiting.item, s.spend(waiting.work), wait)
 }
 
 // sendProbe learns whether the receiver has read the requests in flight, which may be lost or wait for a leader.
