@@ -127,7 +127,7 @@ func (c *cacheConn) isCrowded() bool {
 
 func (c *cacheConn) hasCrowdedInterval() bool {
 	interval := c.sender.GetSendInterval()
-	return interval > crowdedDelay || c.wasCrowded && interval > crowdedDelay/2
+	return interval > crowdedDelay || c.wasCrowded && interval > crowdedDelay/8
 }
 
 func (c *cacheConn) hasSlowHandshake() bool {

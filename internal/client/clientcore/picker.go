@@ -57,12 +57,18 @@ func (r *router) pickCache(o *cacheOrder) *cacheConn {
 // callsPerSpareDial calls to a crowded cache pay for one further handshake, which costs about as much as ten of them.
 const callsPerSpareDial = 64
 
+// getCallsPerSpareDial falls with the send interval. A threshold would make all clients dial at once.
+func (c *cacheConn) getCallsPerSpareDial() int {
+	share := min(1, float64(max(c.sender.GetSendInterval(), c.handshakeTime))/float64(crowdedDelay))
+	return max(1, int(callsPerSpareDial*share*share))
+}
+
 // dialSpareCache sometimes connects to the cache that o prefers to picked.
 func (r *router) dialSpareCache(o *cacheOrder, picked *cacheConn) {
 	if !picked.isCrowded() {
 		return
 	}
-	if preferred := r.pickPreferredCache(o); !preferred.peer.IsConnected() && r.loop.Rand().IntN(callsPerSpareDial) == 0 {
+	if preferred := r.pickPreferredCache(o); !preferred.peer.IsConnected() && r.loop.Rand().IntN(picked.getCallsPerSpareDial()) == 0 {
 		preferred.peer.TryPing(func(*wire.Message) {})
 	}
 }
