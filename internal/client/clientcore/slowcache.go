@@ -11,7 +11,7 @@ const (
 	// minRemainingCaches must be healthy besides a slow one, because they get its load.
 	minRemainingCaches = 2
 	// One suffices if the cell has no other, as after the loss of a zone. Its latency then counts as lastCacheLatencyPercent.
-	lastCacheLatencyPercent = 150
+	lastCacheLatencyPercent = 125
 	// minSlowDuration outlasts the backlog of a stall. The keys of a cache that is avoided for that would overload busy
 	// peers, and one of them would be avoided next, without end. journal/beyond-memory.md has the measurements.
 	minSlowDuration = time.Second
