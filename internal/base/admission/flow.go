@@ -19,6 +19,8 @@ type backlog struct {
 	lateness        lateness
 	// lateCount counts the items that have started late, or were shed, since the last punctual start.
 	lateCount int
+	// burstLimit is maxBurstGrowthPercent of the itemCount at which the backlog began to stand, less the items shed since.
+	burstLimit int
 }
 
 func (b *backlog) addItem(cost int) {
@@ -34,15 +36,23 @@ func (b *backlog) removeItem(cost int) {
 }
 
 func (b *backlog) recordStart(isLate bool, now time.Duration) {
+	if !b.lateness.isStanding {
+		b.burstLimit = b.itemCount * maxBurstGrowthPercent / 100
+	}
 	b.lateness.record(isLate, now)
 	if b.lateCount++; !isLate {
 		b.lateCount = 0
 	}
 }
 
-// isOverloaded reports whether b is standing, and has held more work meanwhile than a burst can explain.
+func (b *backlog) recordShedding() {
+	b.lateCount++
+	b.burstLimit--
+}
+
+// isOverloaded reports whether b is standing, and is no burst: it keeps growing, or has held more than a burst can have.
 func (b *backlog) isOverloaded() bool {
-	return b.lateness.isStanding && b.itemCount+b.lateCount > maxBurstCount
+	return b.lateness.isStanding && (b.itemCount > b.burstLimit || b.itemCount+b.lateCount > maxBurstCount)
 }
 
 // isHeavyPartOf reports whether b has at least half of the mean cost of the partCount parts of total.

@@ -14,6 +14,8 @@ const (
 	// maxBurstCount is the most items of a standing queue that are no overload: what one call can submit, and as many
 	// that arrive while those are served.
 	maxBurstCount = 2 * keys.MaxBatchOperations
+	// A standing queue that grows to maxBurstGrowthPercent is an overload too, because work keeps arriving faster than it starts.
+	maxBurstGrowthPercent = 150
 	// SweepInterval is how often a Queue looks for work to shed. Its owner calls Serve at least that often
 	// while the queue is not empty.
 	SweepInterval = 10 * time.Millisecond
@@ -28,9 +30,9 @@ func (q *Queue[T]) getEarliestShedTime(waiting *entry[T]) time.Duration {
 }
 
 func (q *Queue[T]) shedHead(r *round[T], a *account[T], f *flow[T]) {
-	f.lateCount++
-	a.lateCount++
-	r.lateCount++
+	f.recordShedding()
+	a.recordShedding()
+	r.recordShedding()
 	q.countRemoval(r, a, f, f.entries.first.value.cost)
 	q.table.removed.pushBack(f.entries.popFront())
 }
