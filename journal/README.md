@@ -268,6 +268,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The restore of a bucket succeeded without the objects that an interrupted run had loaded](bugs/emptied-bucket-restore-skips-keys.md)
 - [An empty bucket argument discarded the changes of all buckets](bugs/empty-bucket-argument.md)
 - [Errors during a backup](bugs/errors-during-backup.md)
+- [A cell that large ranges overloaded evenly gave up none](bugs/even-overload-moves-nothing.md)
 - [The simulation's last pass over the garbage exceeded its timeout](bugs/final-garbage-pass-timeout.md)
 - [`upgrade finalize` ignored witnesses and caches that were down](bugs/finalize-ignores-departed-nodes.md)
 - [An upgrade out of order revoked witnesses within their leases](bugs/first-release-leases.md)
@@ -441,6 +442,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` chose a damaged survivor, and deleted the intact one](bugs/recover-uses-damaged-survivor.md)
 - [Recovered ranges never merged](bugs/recovered-ranges-never-merge.md)
 - [`import --recreate-deleted` undid the deletes that followed its start](bugs/recreation-undoes-later-deletes.md)
+- [A store that refused reads did not count as saturated](bugs/refused-reads-are-no-saturation.md)
 - [Refused snapshots delayed all others](bugs/refused-snapshots.md)
 - [`remove` accepted a running store beside one broken link](bugs/remove-accepts-live-store.md)
 - [`remove --cell` trusted its endpoint](bugs/remove-cell-trusts-its-endpoint.md)
@@ -528,6 +530,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A crash during an import stopped a range for good](bugs/staged-files-deleted-during-replay.md)
 - [The benchmark of a stale cache could end before its first check](bugs/stale-marker-ends-mutant-benchmark.md)
 - [A short stall of a busy cache leaves a backlog of seconds](bugs/stall-leaves-backlog.md)
+- [A short stall moved the ranges of a busy cell](bugs/stall-moves-ranges.md)
 - [All caches failed `/readyz` while the system range could not commit](bugs/stalled-controller-unreadies-caches.md)
 - [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bugs/status-calls-dead-range-healthy.md)

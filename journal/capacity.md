@@ -87,6 +87,8 @@ judges the offer of a large range by its own peak of the last 10 to 20 s.
 - A cell whose load is spread evenly over large ranges sheds none of it, because no copy pays. It needs more stores.
 - The saturation signal covers writes only. Reads count against the nominal capacity.
 
+Later changes removed [the second](bugs/even-overload-moves-nothing.md) and [the third](bugs/refused-reads-are-no-saturation.md) of these costs.
+
 ## Open
 
 A receiver flushes its memtable before it installs a snapshot with deduplication records. That took 70 to 600 ms on idle cells that shared

@@ -53,8 +53,9 @@ type loadMonitor struct {
 	followerReads *readpath.LoadSampler
 
 	// totalUsage is the recent usage of all stores, or nil if it is unknown.
-	totalUsage *wire.CellUsage
-	saturation saturationMeter
+	totalUsage  *wire.CellUsage
+	saturation  saturationMeter
+	lookupWaits readpath.WaitMeter
 
 	active          []*leadership
 	staleSizes      []*leadership
@@ -172,7 +173,7 @@ func (m *loadMonitor) tick() {
 	elapsed := m.loop.Now() - m.lastEvaluatedAt
 	m.lastEvaluatedAt += elapsed
 	m.saturation.finishInterval(elapsed, m.loop.Now())
-	m.reporter.meanWriteWait = m.saturation.meanWait
+	m.reporter.meanWriteWait, m.reporter.meanLookupWait = m.saturation.meanWait, m.lookupWaits.TakeMean()
 	m.olderInherited, m.inherited = m.inherited, map[uint64]rangeLoad{}
 	active := m.active
 	m.active = nil

@@ -35,9 +35,9 @@ type reporter struct {
 	// awaitedRestoreVersion is for the next report. publishedRestoreVersion is the highest of any response.
 	awaitedRestoreVersion, publishedRestoreVersion uint64
 
-	meanWriteWait time.Duration
-	lastReportAt  time.Duration
-	lastShedCount int
+	meanWriteWait, meanLookupWait time.Duration
+	lastReportAt                  time.Duration
+	lastShedCount                 int
 }
 
 // newReporter resumes a drain, because a late move can arrive before the first response of the controller.
@@ -81,6 +81,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 		report.StealPercent = uint32(r.config.GetStealPercent())
 	}
 	report.WriteWaitMilliseconds = uint32(r.meanWriteWait.Milliseconds())
+	report.LookupWaitMilliseconds = uint32(r.meanLookupWait.Milliseconds())
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	report.AwaitedRestoreVersion, r.awaitedRestoreVersion = r.awaitedRestoreVersion, 0
 	report.SoleBlockerIds, r.soleBlockerIDs = r.soleBlockerIDs, nil

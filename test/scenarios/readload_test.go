@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -85,4 +88,42 @@ func TestRangeSplitsForTheReadsOfAFollower(t *testing.T) {
 		rangeIDs[s.getRoute(formatKey(index)).Range.RangeId] = true
 	}
 	require.Len(t, rangeIDs, 3, "the split keys must divide the keys that the follower has read")
+}
+
+// The reads use a sixth of the stores' nominal capacity. With slow jobs, half of them are refused.
+func TestRefusedLookupsCountAsLoadAndMoveTheirRanges(t *testing.T) {
+	const keysPerRequest, readsPerStore = 300, 12_000 // Such a request needs a job.
+	runWithAndWithoutTrigger(t, func(t *testing.T, hasSlowJobs bool) {
+		s := newScenario(t, simulation.Options{CellCount: 2, Store: store.Config{WorkerCount: 1, MemoryBytes: 256 << 20}})
+		s.controller.stop()
+		rangeKeys := []string{"a", "b", "c", "d"}
+		for _, key := range slices.Backward(rangeKeys[1:]) {
+			s.splitRange(key)
+		}
+		s.RunFor(20 * time.Second)
+		isInFirstCell := func(key string) bool { return s.getRoute(key).Range.Cell == 1 }
+		rangeKeys = slices.DeleteFunc(rangeKeys, func(key string) bool { return !isInFirstCell(key) })
+		require.Len(t, rangeKeys, 2)
+		var readers []*tenant
+		for _, key := range rangeKeys {
+			request := newReadRequest(s.getRoute(key).Range, key)
+			read := request.GetReadRequest()
+			read.Keys, read.Accounts = slices.Repeat(read.Keys, keysPerRequest), slices.Repeat(read.Accounts, keysPerRequest)
+			for _, target := range s.GetNodes(1, simulation.RoleStore) {
+				readers = append(readers, &tenant{
+					peer: rpc.NewPeer(s.process, target.Address), rate: readsPerStore / keysPerRequest, newRequest: func(int) *wire.Message { return request.CloneVT() },
+				})
+			}
+		}
+		if hasSlowJobs {
+			s.setWorkDelayOfStores(50 * time.Millisecond)
+		}
+		offers := s.holdMessages(func(p *simloop.Packet) bool { return p.Message.GetControl().GetOfferRange().GetIsForLoad() })
+		s.runTenants(5*time.Second, readers...)
+		require.Equal(t, hasSlowJobs, readers[0].failureCount > 0, "%v", readers[0].lastFailure)
+		require.Greater(t, s.getRangeStatus(rangeKeys[0]).ReadsPerSecond, 0.7*3*readsPerStore)
+		offers.stop()
+		s.runTenants(5*time.Second, readers...)
+		require.Equal(t, hasSlowJobs, isInFirstCell(rangeKeys[0]) != isInFirstCell(rangeKeys[1]))
+	})
 }

@@ -253,7 +253,8 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 		summary := placement.Node{
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
-			CPUCount: n.load.cpuCount, StealPercent: n.load.stealPercent, IsSaturated: n.load.isSaturated, IsOverloadLasting: n.load.isOverloadLasting,
+			CPUCount: n.load.cpuCount, StealPercent: n.load.stealPercent, IsSaturated: n.load.isSaturated,
+			IsOverloadLasting: n.load.isOverloadLasting, IsOverloadChronic: n.load.isOverloadChronic,
 			IsBulkLoading: n.isBulkLoading, IsLeaderIneligible: m.isLeaderIneligible(n.Id), IsUnreachableFromCaches: n.cacheExclusion.IsActive(),
 			UnreachableStores: n.verdict.UnreachableStoreIDs, IsInMaintenance: n.isInMaintenance && !n.IsDraining,
 		}

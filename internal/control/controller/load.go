@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -29,6 +30,11 @@ const (
 	// A range's load is steady once its rate has stayed within the factor maxSteadyRatio for minSteadyPeriod.
 	maxSteadyRatio  = 1.3
 	minSteadyPeriod = 4 * time.Second
+
+	// A range has its usual load up to maxUsualRatio of its average rate, whose time constant is usualRatePeriod. So
+	// new load counts as such for 14 s, which outlasts lastingOverloadPeriod, and the backlog of a stall does not.
+	maxUsualRatio   = 2
+	usualRatePeriod = 20 * time.Second
 
 	// A range is cooling if its last report is below coolingRatio of the one before, or of the held rates.
 	coolingRatio = 0.6
@@ -60,6 +66,9 @@ type loadEstimate struct {
 	// The rate has been near steadyRate from steadySince on.
 	steadyRate  float64
 	steadySince time.Duration
+	// usualRate is the average up to averagedAt, since when the rate has been lastRate.
+	usualRate, lastRate float64
+	averagedAt          time.Duration
 }
 
 func (e *loadEstimate) addReport(storeID uint32, load placement.Load) {
@@ -103,7 +112,9 @@ func (e *loadEstimate) hold(now, maxMergeDelay time.Duration) bool {
 }
 
 // release drops the lower bound, because the range's keys have changed.
-func (e *loadEstimate) release() { e.held, e.reportCount, e.surgeEndsAt = placement.Load{}, 0, 0 }
+func (e *loadEstimate) release() {
+	e.held, e.reportCount, e.surgeEndsAt, e.usualRate, e.lastRate = placement.Load{}, 0, 0, 0, 0
+}
 
 func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 	load := e.reported
@@ -137,6 +148,9 @@ func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, 
 	if rate := load.Reads + load.Writes; max(rate, e.steadyRate) > maxSteadyRatio*min(rate, e.steadyRate) {
 		e.steadyRate, e.steadySince = rate, now
 	}
+	e.usualRate = e.lastRate + (e.usualRate-e.lastRate)*math.Exp(-float64(now-e.averagedAt)/float64(usualRatePeriod))
+	e.lastRate, e.averagedAt = load.Reads+load.Writes, now
+	summary.HasUsualLoad = e.lastRate <= maxUsualRatio*e.usualRate
 	// An idle range sends no report that would end the period.
 	summary.IsFluctuating = e.steadyRate > 0 && now-e.steadySince < minSteadyPeriod
 	summary.Load, summary.IsCold, summary.ColdSince = load, e.isCold, e.coldSince

@@ -136,6 +136,7 @@ func (s *scheduler) startPlan() {
 		LoadTargets: c.rootClient.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
 		PeakLoad: s.peakLoad.get(), SaturatedLoad: s.saturatedLoad.get(),
 		IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
+		IsOverloadChronic: s.overload.getDuration(c.uptime) >= chronicOverloadPeriod,
 	}
 	summary.Stores, summary.Witnesses = c.departures.summarizeWithDeparted()
 	offers, waiters := s.offers, s.waiters

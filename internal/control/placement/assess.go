@@ -21,7 +21,7 @@ type Assessment struct {
 	// Load is the estimated CPU microseconds per second of all stores, and IsNearCapacity applies to it.
 	Load           float64
 	IsNearCapacity bool
-	// IsSaturated means that the writes of a store wait, under a load that can explain it.
+	// IsSaturated means that the writes or lookups of a store wait, under a load that can explain it.
 	IsSaturated bool
 	// Nodes counts, by node ID, the ranges that name the node or are moving to it.
 	Nodes map[uint32]NodeUsage
@@ -30,7 +30,7 @@ type Assessment struct {
 	Usage *wire.CellUsage
 }
 
-// NodeUsage is what one store or witness holds. Reads count at the leader only.
+// NodeUsage is what one store or witness holds. The reads of all replicas count at the leader.
 type NodeUsage struct {
 	RangeCount, LeaderCount int
 	// LacksRepairSpace is wire.HeartbeatResponse.LacksRepairSpace.

@@ -91,6 +91,8 @@ type bin struct {
 	negligibleBytes float64
 	// isOverloadConfirmed means that the bin is near its capacity by more than a brief peak.
 	isOverloadConfirmed bool
+	// isOverloadChronic is as in Node.
+	isOverloadChronic bool
 }
 
 func (b *bin) getUtilization() float64 { return b.load / b.loadCapacity }

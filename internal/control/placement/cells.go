@@ -43,7 +43,7 @@ func newCellBin(u *wire.CellUsage, policy Policy) *bin {
 // newOwnBin returns the bin of the planner's cell, after the migrations planned so far.
 func (p *planner) newOwnBin() *bin {
 	b := newCellBin(p.usage, p.policy)
-	b.utilizationLimit, b.isOverloadConfirmed = p.utilizationLimit, p.IsOverloadLasting
+	b.utilizationLimit, b.isOverloadConfirmed, b.isOverloadChronic = p.utilizationLimit, p.IsOverloadLasting, p.IsOverloadChronic
 	return b
 }
 

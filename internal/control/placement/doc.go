@@ -32,11 +32,11 @@
 //
 // Stores and cells follow the same rules, as bins with a capacity for load and one for bytes. The load is
 // CPU time, estimated from the ranges' rates. A store's capacity follows from its CPUs, or is its present load
-// while its writes wait. An uneven load is no reason to copy data.
+// while its writes or lookups wait. An uneven load is no reason to copy data.
 //
-// Data moves for load only from a bin near its capacity (relief.go), which has been so for a while or has much
-// more load than the others. Only ranges with at least the bin's
-// average load per byte move, and only if the relief pays for the copy. Load that no split can divide does not
+// Data moves for load only from a bin near its capacity (relief.go), which has been so for a while, or has much
+// more load than the others because of new load. Only ranges with at least the bin's average load per byte move, and
+// only if the relief pays for the copy or the overload is chronic. Load that no split can divide does not
 // count. These moves have a copy budget of their own, so cold moves never delay them.
 //
 // Data moves for space only to a bin that is far below the mean, as a new one is, or from disks that are

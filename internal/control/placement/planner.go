@@ -79,7 +79,7 @@ func newPlanner(summary *Summary) *planner {
 	var total usage
 	for _, store := range p.stores.live {
 		store.id, store.diskBytes = store.ID, unknownDiskBytes
-		store.isOverloadConfirmed = store.IsOverloadLasting
+		store.isOverloadConfirmed, store.isOverloadChronic = store.IsOverloadLasting, store.IsOverloadChronic
 		if !hasUnknownDisk {
 			store.diskBytes = max(1, max(0, store.sizeBytes-float64(store.incomingBytes))+float64(store.AvailableBytes))
 		}
@@ -212,6 +212,9 @@ func getCopyBudget(reason Reason) int {
 
 // canCopy reports whether the store's budget allows a copy of r. Copies for load delay all others but repairs.
 func (n *node) canCopy(r *Range, reason Reason) bool {
+	if reason == ForLoad && r.isSlowRelief() { // Hours of such copies must leave the budget for a flood.
+		reason = ForBalance
+	}
 	cost := n.copyCost
 	switch reason {
 	case ForLoad:

@@ -20,20 +20,31 @@ const (
 	outlierFactor = 1.5
 	// A host that takes busyHostStealPercent of a store's time makes writes wait at any load.
 	busyHostStealPercent = 20
+	// A flood has begun on a bin if the ranges without HasUsualLoad have minSurgeFraction of its load.
+	minSurgeFraction = 0.25
 	// splitFraction is the part of a range whose shift must be useful to justify a split: what two successive splits make available.
 	splitFraction = 0.25
 )
 
 func (r *Range) isSmall() bool { return r.SizeBytes <= smallRangeBytes }
 
+// isSlowRelief reports whether r is large, and a copy of all its replicas shifts less than minReliefPerByte.
+func (r *Range) isSlowRelief() bool {
+	delta := r.getCellUsage(1)
+	return !r.isSmall() && delta.load < minReliefPerByte*delta.getFootprint()
+}
+
 // relieveLoad shifts ranges from a source that is near its capacity to the least utilized of targets.
 //
 // A saturated bin shows only the load that it serves, not what is offered. So its small ranges spread
-// until the bins are even: at once if it isOutlier, and otherwise once the overload has lasted and has no other
+// until the bins are even: at once if it isOutlier because of new load, and otherwise once the overload has lasted and has no other
 // explanation. A large one moves only
 // if includesLarge, if its load is steady, and while the source is still near its capacity and has been for some time.
 func (p *planner) relieveLoad(s source, targets []*bin, isOutlier, includesLarge bool) {
 	from := s.getBin()
+	if !from.isOverloadConfirmed && !hasSurge(s) {
+		return
+	}
 	if !isOutlier && (!from.isOverloadConfirmed || from.getUtilization() <= highUtilization && p.hasImpairedStore()) {
 		return
 	}
@@ -54,6 +65,17 @@ func (p *planner) relieveLoad(s source, targets []*bin, isOutlier, includesLarge
 			s.addShift(r, to, ForLoad)
 		}
 	}
+}
+
+// hasSurge reports whether new load can explain why s is near its capacity. At its usual load, a stall is more likely.
+func hasSurge(s source) bool {
+	var newLoad float64
+	for _, r := range s.listRanges() {
+		if !r.HasUsualLoad {
+			newLoad += s.getUsage(r).load
+		}
+	}
+	return newLoad >= minSurgeFraction*s.getBin().load
 }
 
 // hasImpairedStore reports whether writes may wait for another cause than load. Copies would add to that wait, and
@@ -77,7 +99,7 @@ func (b *bin) isOutlierAmong(bins ...*bin) bool {
 
 // listReliefCandidates returns the ranges that are worth a copy, by descending load per byte, or none
 // unless the source is near its capacity. They have at least the source's average load per byte, so
-// cold ranges never make way for hot ones.
+// cold ranges never make way for hot ones. Under a chronic overload, no relief is too small.
 func (p *planner) listReliefCandidates(s source) (candidates []*Range) {
 	from := s.getBin()
 	if !from.isNearCapacity() {
@@ -87,10 +109,11 @@ func (p *planner) listReliefCandidates(s source) (candidates []*Range) {
 		delta := s.getUsage(r)
 		return delta.load / delta.getFootprint()
 	}
-	minDensity := max(minReliefPerByte, (1-minRelativeGap)*from.load/from.getFootprint())
+	minDensity, isChronic := (1-minRelativeGap)*from.load/from.getFootprint(), from.isOverloadChronic && !p.hasImpairedStore()
 	isOverloadDivisible := p.getDivisibleLoad(s)/from.loadCapacity > from.utilizationLimit
 	for _, r := range s.listRanges() {
-		isWorthCopying := getDensity(r) >= minDensity && s.getUsage(r).load >= minReliefFraction*from.loadCapacity
+		isFastRelief := getDensity(r) >= minReliefPerByte && s.getUsage(r).load >= minReliefFraction*from.loadCapacity
+		isWorthCopying := getDensity(r) >= minDensity && (isFastRelief || isChronic)
 		if p.isHotOn(s, r) || isOverloadDivisible && isWorthCopying {
 			candidates = append(candidates, r)
 		}

@@ -41,10 +41,12 @@ type Node struct {
 	ReserveBytes uint64
 	// CPUCount is 0 if unknown. The host of a virtual machine takes StealPercent of them.
 	CPUCount, StealPercent int
-	// IsSaturated means that the store's writes wait, which can begin below the capacity of its CPUs.
+	// IsSaturated means that the store's writes or lookups wait, which can begin below the capacity of its CPUs.
 	IsSaturated bool
 	// IsOverloadLasting means that NodeUsage.IsNearCapacity has held for longer than a peak lasts.
 	IsOverloadLasting bool
+	// IsOverloadChronic means that it has held for so long that even slow relief is worth its copies.
+	IsOverloadChronic bool
 	// IsBulkLoading means that the store has recently received files from an importer.
 	IsBulkLoading bool
 	// IsLeaderIneligible means that the store works as a follower, but that ranges under its leadership take no write, or are slow.
@@ -148,6 +150,8 @@ type Range struct {
 	// IsFluctuating means that the load has changed recently, as it does throughout a bulk load. The
 	// imbalance may then pass, and a split would outlast it.
 	IsFluctuating bool
+	// HasUsualLoad means that the range has had about its present load, or more, for longer than a peak lasts.
+	HasUsualLoad bool
 	// IsCooling means that the load is falling fast, as after a flood has gone on to its next prefix. A move would relieve nothing.
 	IsCooling bool
 }
@@ -189,6 +193,8 @@ type Summary struct {
 	Ranges            []*Range
 	// IsOverloadLasting means that Assessment.IsNearCapacity has held for longer than a peak lasts.
 	IsOverloadLasting bool
+	// IsOverloadChronic is as in Node.
+	IsOverloadChronic bool
 	// PeakLoad is the highest recent Assessment.Load.
 	PeakLoad float64
 	// SaturatedLoad is the highest of the last minute or so with Assessment.IsSaturated, or 0.

@@ -102,6 +102,9 @@ func (q *jobQueue) admit(item *Read) {
 	}
 	work.Lane = lane
 	item.work = work
+	for _, key := range GetKeys(item.Request) { // A refused read is load too.
+		q.reader.recordLoad(item.replica.rangeID, key, 1, false)
+	}
 	kind.Push(work, item, q.reader.loop.Now())
 }
 
@@ -113,6 +116,7 @@ func (q *jobQueue) shed(item *Read, wait time.Duration) {
 		return
 	}
 	item.Call.QueueWait = max(wait, admission.MaxStandingWait)
+	q.config.LookupWaits.record(item, item.Call.QueueWait)
 	accounts := item.Request.Accounts
 	otherIndex := slices.IndexFunc(accounts, func(account uint32) bool { return account != item.work.Account })
 	if otherIndex < 0 || len(item.Response.ShedIndexes) > 0 || q.reader.isClosed {
@@ -183,9 +187,7 @@ func (q *jobQueue) tryAddToJob(item *Read, wait time.Duration, jobCost int) admi
 	}
 	kind.runningCost += item.work.Cost
 	item.Call.QueueWait += wait
-	for _, key := range GetKeys(item.Request) {
-		q.reader.recordLoad(item.replica.rangeID, key, 1, false)
-	}
+	q.config.LookupWaits.record(item, wait)
 	return admission.Started
 }
 

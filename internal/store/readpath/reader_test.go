@@ -92,9 +92,9 @@ func newFixture(t *testing.T) *fixture {
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "reads"})
 	source := NewSource(Config{
 		Loop: f.process, Engine: f.engine, Machine: machine, WorkerCount: 1, MaxLookupBytes: 4 << 20, MaxPageBytes: 4 << 20,
-		OnWait:    func(_, index uint64) { f.awaitedIndexes = append(f.awaitedIndexes, index) },
-		OnLoad:    func(_ uint64, _ []byte, cost int, _ bool) { f.reportedCost += cost },
-		CountShed: func(int) {}, Reads: counter, Errors: counter, Logger: slog.New(slog.DiscardHandler),
+		OnWait:      func(_, index uint64) { f.awaitedIndexes = append(f.awaitedIndexes, index) },
+		OnLoad:      func(_ uint64, _ []byte, cost int, _ bool) { f.reportedCost += cost },
+		LookupWaits: &WaitMeter{}, CountShed: func(int) {}, Reads: counter, Errors: counter, Logger: slog.New(slog.DiscardHandler),
 	})
 	f.descriptor = &wire.Descriptor{RangeId: testRangeID, WitnessEpoch: testEpoch, StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}
 	f.replica, f.reader = source.AddReplica(Owner{}, f.buildState(10)), source.NewReader(f.loop)

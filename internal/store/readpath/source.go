@@ -29,7 +29,8 @@ type Config struct {
 	OnWait func(rangeID, index uint64)
 	// OnLoad reports reads at key that cost as much as cost lookups. It must not retain key. isShared means that
 	// this replica would serve them whether or not it leads.
-	OnLoad func(rangeID uint64, key []byte, cost int, isShared bool)
+	OnLoad      func(rangeID uint64, key []byte, cost int, isShared bool)
+	LookupWaits *WaitMeter
 	// CountShed is called on any loop, with a number of keys and scans.
 	CountShed     func(count int)
 	Reads, Errors prometheus.Counter

@@ -2326,6 +2326,8 @@ type StoreReport struct {
 	CpuCount uint32 `protobuf:"varint,100,opt,name=cpu_count,json=cpuCount,proto3" json:"cpu_count,omitempty"`
 	// By how much the mean latency of the last half second's writes has exceeded the lowest recent one.
 	WriteWaitMilliseconds uint32 `protobuf:"varint,101,opt,name=write_wait_milliseconds,json=writeWaitMilliseconds,proto3" json:"write_wait_milliseconds,omitempty"`
+	// The mean time for which the last half second's lookups that needed the disk have queued, refused ones included.
+	LookupWaitMilliseconds uint32 `protobuf:"varint,103,opt,name=lookup_wait_milliseconds,json=lookupWaitMilliseconds,proto3" json:"lookup_wait_milliseconds,omitempty"`
 	// How much of cpu_count the host of a virtual machine has taken lately.
 	StealPercent uint32 `protobuf:"varint,102,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
@@ -2470,6 +2472,13 @@ func (x *StoreReport) GetCpuCount() uint32 {
 func (x *StoreReport) GetWriteWaitMilliseconds() uint32 {
 	if x != nil {
 		return x.WriteWaitMilliseconds
+	}
+	return 0
+}
+
+func (x *StoreReport) GetLookupWaitMilliseconds() uint32 {
+	if x != nil {
+		return x.LookupWaitMilliseconds
 	}
 	return 0
 }
@@ -5348,7 +5357,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xae\v\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe8\v\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -5360,7 +5369,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
 	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1b\n" +
 	"\tcpu_count\x18d \x01(\rR\bcpuCount\x126\n" +
-	"\x17write_wait_milliseconds\x18e \x01(\rR\x15writeWaitMilliseconds\x12#\n" +
+	"\x17write_wait_milliseconds\x18e \x01(\rR\x15writeWaitMilliseconds\x128\n" +
+	"\x18lookup_wait_milliseconds\x18g \x01(\rR\x16lookupWaitMilliseconds\x12#\n" +
 	"\rsteal_percent\x18f \x01(\rR\fstealPercent\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\x12/\n" +
