@@ -113,7 +113,7 @@ var mutants = []mutant{
 		p.startCheck()
 	`)},
 
-	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore", "o.isOutcomeUnknown = o.isWrite() // One copy", "// One copy")},
+	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore", " || o.isWrite() && !failure.NeedsLaterVersion", " || false")},
 	{"datagram-is-accepted-twice", "internal/net/transport", replace("net/transport", "number <= path.receivedNumber", "number < path.receivedNumber")},
 	{"nonce-omits-direction", "internal/net/transport", replace("net/transport", "n[0] = 1", "n[0] = 0")},
 	{"positions-order-by-index", "internal/base/routing", slices.Concat(

@@ -224,7 +224,8 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
 	if sibling := ended.sibling; sibling != nil {
 		sibling.sibling = nil
-		if IsRetryable(failure.GetCode()) {
+		if IsRetryable(failure.GetCode()) || failure.GetNeedsLaterVersion() { // The other copy may be applied, so its reply decides.
+			o.isOutcomeUnknown = o.isOutcomeUnknown || o.isWrite() && !failure.NeedsLaterVersion
 			sibling.cache.unhedged[o.method.Kind].pushBack(sibling)
 			return
 		}

@@ -107,7 +107,6 @@ func (c *Client) tryHedge(first *attempt) bool {
 	}
 	budget.tokens--
 	o.cacheOrder = order
-	o.isOutcomeUnknown = o.isWrite() // One copy may be shed and the other applied.
 	hedge := next.startAttempt(o, ticket, false)
 	hedge.isHedge, hedge.sibling, first.sibling = true, first, hedge
 	return true
