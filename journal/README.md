@@ -181,6 +181,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [AckGarbage shed itself, and hid partial effects](bugs/ack-garbage-sheds-itself.md)
 - [Acknowledged changes withheld garbage](bugs/acknowledged-changes-withhold-garbage.md)
 - [A store that was added to a full cell stayed empty](bugs/added-store-stays-empty.md)
+- [A test of added stores required a bound that the placement does not have](bugs/added-stores-test-overstates.md)
 - [Another node at its address retired an intact store](bugs/address-retires-intact-store.md)
 - [An adopted snapshot ended an upload without its object](bugs/adoption-ends-unfinished-upload.md)
 - [A merge, split or migration cleared the alarm for inconsistent replicas](bugs/alarm-is-cleared-by-merge.md)
@@ -339,6 +340,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [TLS handshakes starved the event loops of a cache](bugs/handshakes-starve-event-loops.md)
 - [A hash counted as identity](bugs/hash-collisions.md)
 - [A node that sent heartbeats counted as working](bugs/heartbeats-count-as-health.md)
+- [A hedge turned the refusal of a write before the finalization into `unavailable`](bugs/hedge-hides-version-refusal.md)
 - [Held votes took quadratic time](bugs/held-votes-take-quadratic-time.md)
 - [A JSON or gRPC client reached another cluster](bugs/http-client-other-cluster.md)
 - [Floods of gRPC and JSON calls keep the goodput low](bugs/http-floods.md)

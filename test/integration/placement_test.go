@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -20,8 +21,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
-// maxImbalance is the largest distance of a store from the mean, as a fraction of the mean.
-const maxImbalance = 0.15
+// minShare is the fraction of the mean up to which a store receives replicas. The order of concurrent moves decides
+// which of the old stores keep the rest.
+const minShare = 0.9
 
 func TestAddedStoresReceiveTheirShareAndMovesStop(t *testing.T) {
 	t.Parallel()
@@ -32,14 +34,14 @@ func TestAddedStoresReceiveTheirShareAndMovesStop(t *testing.T) {
 	load := startMixedLoad(cluster)
 	cluster.addStores(3)
 	waitUntil(t, "the replica counts are balanced", func() error {
-		stores, replicaCounts := cluster.getStoreStatuses(), map[string]float64{}
+		replicaCounts, meanCount := map[string]float64{}, 0.0
 		for _, r := range cluster.listRanges() {
 			for _, name := range r.Voters {
 				replicaCounts[name]++
+				meanCount += 1.0 / 6
 			}
 		}
-		getReplicaCount := func(store *zephyrv1.NodeStatus) float64 { return replicaCounts[store.Name] }
-		if len(stores) != 6 || computeImbalance(stores, getReplicaCount) > maxImbalance {
+		if len(replicaCounts) != 6 || slices.Min(slices.Collect(maps.Values(replicaCounts))) < minShare*meanCount {
 			return fmt.Errorf("the replica counts are %v", replicaCounts)
 		}
 		return nil
