@@ -1,6 +1,7 @@
 package integration
 
 import (
+	"bytes"
 	"io"
 	"os/exec"
 	"strings"
@@ -13,9 +14,11 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 	"github.com/zephyrline/zephyr/test/release"
 )
 
@@ -143,6 +146,22 @@ func TestKnownBugRestoredClusterRefusesABucketRestoreThatSharesNoBytes(t *testin
 	cluster, directory := startClusterBesideBackup(t)
 	cluster.runCommandLines("restore --from file://"+directory, "delete clips/a")
 	cluster.runClientCommand("restore", "--bucket", "clips", "--from", "file://"+directory).requireFailure(t, 1, "a copy whose record was lost")
+}
+
+func TestRestoredBucketHasNoEnqueuedLocationsOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	cluster, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	cluster.runCommandLines("put clips/a --location first", "put clips/a --location second --enqueue-previous", "backup --to "+url,
+		"restore --bucket clips --as preview --allow-shared-bytes --from "+url)
+	for bucket, hasLocations := range map[string]bool{"clips": true, "preview": false} {
+		var value []byte
+		require.NoError(t, cluster.connectLoader(nil).VisitRecords(newContext(t), importhistory.GetBucketSpan(keys.Encode(bucket, "")), func(_, stored []byte) error {
+			value = bytes.Clone(stored)
+			return nil
+		}))
+		require.Equal(t, "second", string(keys.GetLocation(value)))
+		require.Equal(t, hasLocations, len(keys.GetEnqueuedLocations(value)) > 0, bucket)
+	}
 }
 
 // The three buckets have the same location, and each is in the backup of another cluster.

@@ -245,7 +245,8 @@ func (r *bucketRestorer) restoreObjects(ctx context.Context, config importer.Con
 		return backup.VisitKeyspace(ctx, r.files, r.parts, keys.Objects, nil, func(storageKey, value []byte) error {
 			_, key := keys.Decode(storageKey)
 			targetKey, r.hasLocations = keys.Append(targetKey[:0], r.TargetBucket, string(key)), r.hasLocations || len(keys.GetLocation(value)) > 0
-			return visit(targetKey, value)
+			// The object gets a new version without a revision, in a range that may be below version 6.
+			return visit(targetKey, keys.OmitEnqueuedLocations(value))
 		})
 	})
 	if err == nil && result.ChangedCount > 0 && !r.Resumes { // That run has lacked only its last step.
