@@ -54,9 +54,11 @@ func (n Node) GetProcessName() string { return cmp.Or(n.Host, n.Name) }
 type member struct {
 	Node
 	// process is the latest run. It is never nil.
-	process   *process
-	isPaused  bool
-	partition transport.Partition
+	process  *process
+	isPaused bool
+	// hasUnsentPartition is set if partition may have changed during a pause.
+	hasUnsentPartition bool
+	partition          transport.Partition
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.

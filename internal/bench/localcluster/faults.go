@@ -73,8 +73,10 @@ func (c *Cluster) setPaused(name string, isPaused bool, signal syscall.Signal) e
 	return c.useMember(name, func(target *member) (err error) {
 		target.process.sendSignal(signal)
 		for _, m := range c.listProcessMembers(target) {
-			m.isPaused = isPaused
-			err = errors.Join(err, c.sendPartition(m))
+			// The request holds the mutex until the node has answered, which would prolong the pauses of the others.
+			if m.isPaused = isPaused; m.hasUnsentPartition {
+				err = errors.Join(err, c.sendPartition(m))
+			}
 		}
 		return err
 	})
@@ -155,7 +157,7 @@ func (c *Cluster) changePartition(name string, change func(*transport.Partition)
 
 // sendPartition gives m its rules. A node that is down or paused gets them when it returns.
 func (c *Cluster) sendPartition(m *member) error {
-	if !c.options.EnableFaults || m.isPaused || !m.process.isRunning() {
+	if m.hasUnsentPartition = m.isPaused; !c.options.EnableFaults || m.isPaused || !m.process.isRunning() {
 		return nil
 	}
 	body, err := json.Marshal(m.partition)
