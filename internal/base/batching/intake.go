@@ -14,6 +14,8 @@ type Intake struct {
 	Stage Stage
 	// FixedInterval, unless it is 0, is the time between two reads. See DenseIntakeInterval and PacketBudget.
 	FixedInterval time.Duration
+	// HasUnreadInput makes the next read due at once. The last one has found a full batch, so a wait would only cap the rate.
+	HasUnreadInput bool
 
 	pacer      pacer
 	lastReadAt time.Duration
@@ -32,5 +34,8 @@ func (i *Intake) GetInterval() time.Duration { return i.pacer.interval }
 
 // GetNextReadAt returns the earliest time at which to read the inbound connections again.
 func (i *Intake) GetNextReadAt() time.Duration {
+	if i.HasUnreadInput {
+		return i.lastReadAt
+	}
 	return i.lastReadAt + cmp.Or(i.FixedInterval, i.pacer.interval)
 }

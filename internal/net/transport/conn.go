@@ -265,7 +265,7 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte, mayYield bool
 		data = rest
 		c.set.counts.receivedMessages++
 		if c.isClient() {
-			c.recordClientMessage(decoder.lastFrameBytes)
+			c.recordClientMessage(decoder.lastFrameBytes, decoder == &c.decoder)
 		}
 		c.handler.HandleMessage(c, message)
 		if mayYield && c.set.isDeliveryTimeExhausted(messageCount) {

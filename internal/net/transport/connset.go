@@ -23,6 +23,7 @@ type connSet struct {
 	counts trafficCounts
 	// clientWorkBytes is what clients have delivered in this iteration.
 	clientWorkBytes   int
+	readLimit         readLimit
 	firstInboundIndex int
 
 	readBuffer       []byte
@@ -130,7 +131,7 @@ func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
 		if socketEvent.Events != unix.EPOLLIN {
 			s.markDirty(c)
 		}
-		if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound && (!c.isClient() || s.hasClientWorkLeft()) {
+		if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound && (!c.isClient() || s.canReadClientStream()) {
 			c.receive()
 		}
 	}

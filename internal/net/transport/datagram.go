@@ -289,7 +289,7 @@ func (s *connSet) receiveDatagrams(source socket, owner *conn) {
 				c.receiveDatagram(datagram, address)
 			}
 		}
-		if count < datagramBatchSize || owner != nil && owner.isClosed || owner == nil && !s.hasClientWorkLeft() {
+		if count < datagramBatchSize || owner != nil && owner.isClosed || owner == nil && !s.canReadClientDatagrams() {
 			return
 		}
 	}

@@ -120,7 +120,12 @@ func updateStart(start time.Duration, holds bool, now time.Duration) time.Durati
 }
 
 // recordClientMessage records that a client has completed a frame of byteCount bytes.
-func (c *conn) recordClientMessage(byteCount int) {
+func (c *conn) recordClientMessage(byteCount int, isInStream bool) {
+	if isInStream {
+		c.set.readLimit.streamCount++
+	} else {
+		c.set.readLimit.datagramCount++
+	}
 	c.set.clientWorkBytes += byteCount + messageWorkBytes
 	c.client.partialFrameStart = 0
 	if now := c.set.loop.now; now-c.client.activeAt >= activityResolution {
@@ -168,16 +173,27 @@ func (r *handshakeResult) refuse(reply *wire.Message) {
 
 func (s *connSet) hasClientWorkLeft() bool { return s.clientWorkBytes < maxClientWorkBytes }
 
+func (s *connSet) canReadClientStream() bool {
+	return s.hasClientWorkLeft() && !s.readLimit.isReached(s.readLimit.streamCount, s.loop.now)
+}
+
+func (s *connSet) canReadClientDatagrams() bool {
+	return s.hasClientWorkLeft() && !s.readLimit.isReached(s.readLimit.datagramCount, s.loop.now)
+}
+
 // handleInboundEvents starts with the first client that the last iteration left unread. The poller
 // reports the sockets that stay ready in the same order each time.
 func (s *connSet) handleInboundEvents(events []unix.EpollEvent) {
 	firstIndex := s.firstInboundIndex
 	for offset := range events {
 		index := (firstIndex + offset) % len(events)
-		hadWorkLeft := s.hasClientWorkLeft()
-		if s.handleEvent(events[index]); hadWorkLeft && !s.hasClientWorkLeft() {
+		couldRead := s.canReadClientStream()
+		if s.handleEvent(events[index]); couldRead && !s.canReadClientStream() {
 			s.firstInboundIndex = index + 1
 		}
+	}
+	if len(events) > 0 {
+		s.readLimit.finishRead(s.loop.now)
 	}
 	s.clientWorkBytes = 0 // The next iteration delivers pending input before its events.
 }

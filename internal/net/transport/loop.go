@@ -250,6 +250,7 @@ func (l *Loop) runIteration() bool {
 	l.conns.flushAll()
 
 	l.intake.RecordRead(l.now, l.conns.counts.requestingConns)
+	l.intake.HasUnreadInput = l.conns.readLimit.hasLeftInput
 	l.activity.recordIteration(l.now)
 	if len(posted)+len(l.outboundEvents)+len(l.inboundEvents) > 0 {
 		l.timedPoller.recordInput(l.now)
