@@ -79,6 +79,11 @@ func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
 			return index
 		}
 	}
+	// Dozens of gets share each message of a dense loop, so a third costs little, and no get then waits for a witness
+	// that waits for its CPU. journal/three-witness-checks.md has the measurements.
+	if c.load.isDense && c.load.packets.GetSendInterval() == 0 {
+		return -1
+	}
 	for index, witness := range witnesses {
 		if latency := witness.health.Latency.GetMean(); latency > rpc.SlowMargin && now < witness.probeAt {
 			first, second := witnesses[(index+1)%len(witnesses)], witnesses[(index+2)%len(witnesses)]
@@ -86,11 +91,6 @@ func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
 				return index
 			}
 		}
-	}
-	// Dozens of gets share each message of a dense loop, so a third costs little, and no get then waits for a witness
-	// that waits for its CPU. journal/three-witness-checks.md has the measurements.
-	if c.load.isDense && c.load.packets.GetSendInterval() == 0 {
-		return -1
 	}
 	return int(now / rotationInterval % routing.WitnessCount)
 }

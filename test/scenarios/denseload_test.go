@@ -86,3 +86,30 @@ func TestChecksTakeTheStreamAfterTheirDatagramsAreLost(t *testing.T) {
 	require.Len(t, lost.packets, lostCount)
 	require.Empty(t, fallbacks.packets)
 }
+
+// With one probe per rpc.SlowProbeInterval, its mean latency would take over 10 s to fall. Until then, every get would wait
+// for a late hedge when another witness fails.
+func TestDenseCacheAsksAWitnessThatWasSlowAgain(t *testing.T) {
+	s := newDenseScenario(t)
+	slowAddress, isSlow := "", true
+	late := s.holdMessages(func(p *simloop.Packet) bool {
+		if slowAddress == "" && s.isCheckReply(p) {
+			slowAddress = p.From
+		}
+		return isSlow && s.isCheckReply(p) && p.From == slowAddress
+	})
+	for range 30 {
+		s.getValue(leftKey)
+	}
+	s.RunFor(200 * time.Millisecond)
+	isSlow = false
+	late.release()
+	s.RunFor(settleDelay)
+
+	checks := s.observeMessages(func(p *simloop.Packet) bool {
+		return p.From == s.readerCache.Address && p.Message.GetCheckRequest() != nil
+	})
+	s.getValue(leftKey)
+	s.getValue(leftKey)
+	require.Len(t, checks.packets, 6)
+}
