@@ -161,6 +161,15 @@ func (s *Sender[T]) Enqueue(work Work, item T) {
 // GetSendInterval returns the least time between two packets.
 func (s *Sender[T]) GetSendInterval() time.Duration { return s.sendInterval }
 
+// GetSilence returns for how long credit has been in flight without any returning. Unlike the silence of the peer, it continues
+// through the late replies to earlier requests.
+func (s *Sender[T]) GetSilence() time.Duration {
+	if s.getUsedCost() == 0 || s.config.Peer.IsIdle() {
+		return 0
+	}
+	return s.config.Loop.Now() - s.returnedAt
+}
+
 // IsFlowWaiting reports whether the flow of work has enough requests for its limit to hold some back.
 func (s *Sender[T]) IsFlowWaiting(work Work) bool {
 	f := s.flows.find(work)

@@ -34,7 +34,7 @@ type affinityOffer struct {
 // by themselves: each moves to a less loaded one with a probability in proportion to the difference.
 // journal/colocation.md has the measurements.
 type affinity struct {
-	// order has the caches that were healthy at decidedAt. It is empty without an affinity.
+	// order has the caches that were usable at decidedAt. It is empty without an affinity.
 	order        []*cacheConn
 	decidedAt    time.Duration
 	requestCount int
@@ -57,7 +57,7 @@ func (r *router) applyAffinity(o *Operation) {
 		a.order = r.chooseAffinity(a, listed)
 		a.markCaches(true)
 	}
-	if cache := a.findCache(o); cache != nil {
+	if cache := a.findCache(o, now); cache != nil {
 		o.firstAddress = cache.peer.Address()
 	}
 	if len(a.order) == 0 || a.requestCount >= len(listed) {
@@ -75,11 +75,11 @@ func (a *affinity) markCaches(hasAffinity bool) {
 	}
 }
 
-// findCache returns the first cache with a replica for o, or nil. It prefers one with a held batch, whose packet o can share.
-func (a *affinity) findCache(o *Operation) (first *cacheConn) {
+// findCache returns the first healthy cache with a replica for o, or nil. It prefers one with a held batch, whose packet o can share.
+func (a *affinity) findCache(o *Operation, now time.Duration) (first *cacheConn) {
 	for _, cache := range a.order {
 		switch {
-		case slices.Contains(o.remoteCaches, cache):
+		case slices.Contains(o.remoteCaches, cache), !cache.health.CheckHealth(now):
 		case len(cache.batch.operations) > 0:
 			return cache
 		case first == nil:
@@ -92,10 +92,13 @@ func (a *affinity) findCache(o *Operation) (first *cacheConn) {
 // chooseAffinity returns the next value of a.order.
 func (r *router) chooseAffinity(a *affinity, listed []string) []*cacheConn {
 	now, random := r.loop.Now(), r.loop.Rand()
-	var healthy []*cacheConn
+	var usable []*cacheConn
 	for _, address := range listed {
-		if cache := r.getCache(address); cache.health.CheckHealth(now) {
-			healthy = append(healthy, cache)
+		// A cache keeps its position during a short penalty. All its clients would otherwise leave for seconds because of one
+		// backlog, and so cause one at the next cache.
+		cache := r.getCache(address)
+		if cache.health.CheckHealth(now) || slices.Contains(a.order, cache) && cache.hasCurrentOffer() && cache.peer.CheckResponsiveness() {
+			usable = append(usable, cache)
 		}
 	}
 	minRate := float64(minAffinityRate)
@@ -103,24 +106,26 @@ func (r *router) chooseAffinity(a *affinity, listed []string) []*cacheConn {
 		minRate = minRate * 3 / 4
 	}
 	lacksOffer := func(cache *cacheConn) bool {
-		return now-cache.offer.receivedAt > maxOfferAge || float64(cache.offer.requestRate) < maxShareDivisor*a.requestRate
+		return !cache.hasCurrentOffer() || float64(cache.offer.requestRate) < maxShareDivisor*a.requestRate
 	}
-	if len(healthy) < 2 || a.requestRate < minRate || slices.ContainsFunc(healthy, lacksOffer) || len(a.order) == 0 && random.IntN(joinDivisor) != 0 {
+	if len(usable) < 2 || a.requestRate < minRate || slices.ContainsFunc(usable, lacksOffer) || len(a.order) == 0 && random.IntN(joinDivisor) != 0 {
 		return nil
 	}
-	order := slices.DeleteFunc(a.order, func(cache *cacheConn) bool { return !slices.Contains(healthy, cache) })
-	for _, index := range random.Perm(len(healthy)) {
-		if !slices.Contains(order, healthy[index]) {
-			order = append(order, healthy[index])
+	order := slices.DeleteFunc(a.order, func(cache *cacheConn) bool { return !slices.Contains(usable, cache) })
+	for _, index := range random.Perm(len(usable)) {
+		if !slices.Contains(order, usable[index]) {
+			order = append(order, usable[index])
 		}
 	}
 	otherIndex := random.IntN(len(order))
 	ownRate, otherRate := float64(order[0].offer.requestRate), float64(order[otherIndex].offer.requestRate)
-	if random.Float64()*moveDivisor*ownRate < float64(len(order))/2*(ownRate-otherRate-a.requestRate) {
+	if order[otherIndex].health.CheckHealth(now) && random.Float64()*moveDivisor*ownRate < float64(len(order))/2*(ownRate-otherRate-a.requestRate) {
 		order[0], order[otherIndex] = order[otherIndex], order[0]
 	}
 	return order
 }
+
+func (c *cacheConn) hasCurrentOffer() bool { return c.loop.Now()-c.offer.receivedAt <= maxOfferAge }
 
 // recordOffer takes the affinity_request_rate of a reply from cache to a request for cell.
 func (r *router) recordOffer(cache *cacheConn, cell, requestRate uint32) {

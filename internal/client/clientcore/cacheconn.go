@@ -28,6 +28,7 @@ type cacheConn struct {
 	sender *admission.Sender[*Operation]
 
 	slowness slownessMeter
+	hedges   hedgePacer
 	// health has the latency of gets.
 	health                    rpc.HealthTracker
 	writeLatency, listLatency rpc.LatencyEstimator

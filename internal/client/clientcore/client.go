@@ -94,7 +94,8 @@ type Client struct {
 	batcher      batcher
 	packets      batching.PacketBudget
 	retryBudgets map[uint32]*retryBudget
-	hedgeCheck   *event.Trigger
+	// hedgeCheck is periodic, and earlyHedgeCheck follows a useful hedge.
+	hedgeCheck, earlyHedgeCheck *event.Trigger
 }
 
 // New returns a client and starts to watch routing, or connects to its proxy. It panics if config has no cache address.
@@ -113,7 +114,7 @@ func newMember(group *Group, loop event.Loop, home homeCell, config Config) *Cli
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
 	}
-	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
+	c.hedgeCheck, c.earlyHedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts), event.NewTrigger(loop, c.hedgeOverdueAttempts)
 	c.router = newRouter(group, loop, config.CacheAddresses, home, func(address string) *cacheConn { return newCacheConn(c, address) })
 	return c
 }

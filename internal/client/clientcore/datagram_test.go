@@ -161,7 +161,7 @@ func TestCallThatWasNeverADatagramProvesNoLoss(t *testing.T) {
 		f.startPut(index, 0)
 	}
 	const listCount = 10
-	f.world.RunFor(hedgePolicy.MinDelay + hedgeCheckInterval)
+	f.waitUntil(func() bool { return !f.client.getRetryBudget(1).hasToken(f.world.Now()) })
 	for range listCount {
 		f.client.List(&zephyrv1.ListRequest{Bucket: "clips"}, 0, recordResult[wire.ListReply](f))
 	}

@@ -167,6 +167,12 @@ func (f *fleetFixture) forEachCache(visit func(cache *modelCache, zone int)) {
 	}
 }
 
+// countConnections returns the number of connections on which the caches have received a call.
+func (f *fleetFixture) countConnections() (count int) {
+	f.forEachCache(func(cache *modelCache, _ int) { count += len(cache.conns) })
+	return count
+}
+
 // enqueueWork calls done, if it is not nil, when the cache has done its backlog and work of the given cost.
 func (c *modelCache) enqueueWork(cost int, done func()) {
 	now := c.process.Now()

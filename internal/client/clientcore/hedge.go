@@ -50,7 +50,7 @@ func (c *Client) hedgeOverdueAttempts() {
 func (c *cacheConn) getHedgeDelayFrom(first *cacheConn, kind method.Kind) time.Duration {
 	delay, meanLatency := c.getHedgeDelay(kind), c.getExpectedLatency()
 	maxSilence := max(hedgePolicy.MinDelay, silenceFactor*max(c.getLatency(kind).GetMean(), meanLatency))
-	if meanLatency > 0 && first.inFlightCount >= minSilentAttempts && first.peer.GetSilence() >= maxSilence && c.peer.GetSilence() < maxSilence {
+	if meanLatency > 0 && first.inFlightCount >= minSilentAttempts && first.sender.GetSilence() >= maxSilence && c.peer.GetSilence() < maxSilence {
 		return min(delay, maxSilence)
 	}
 	return delay
@@ -62,7 +62,7 @@ func (c *Client) shouldLeaveQueue(cache *cacheConn, o *Operation, kind method.Ki
 	if !cache.peer.CheckResponsiveness() || c.router.pickCache(&o.cacheOrder) != cache {
 		return true
 	}
-	order, silence := o.cacheOrder, cache.peer.GetSilence()
+	order, silence := o.cacheOrder, cache.sender.GetSilence()
 	order.skipCache(cache, c.loop.Now()-silence)
 	next := c.router.pickCache(&order)
 	delay := next.getHedgeDelayFrom(cache, kind) + next.sender.GetSendInterval() // o would wait for a packet there too.
@@ -101,11 +101,15 @@ func (c *Client) tryHedge(first *attempt) bool {
 	if now-o.sentAt < delay || next == first.cache && !first.mayBeLost || !next.peer.CheckResponsiveness() || !budget.hasToken(now) {
 		return false
 	}
+	if first.cache.peer.CheckResponsiveness() && !first.cache.hedges.hasAllowance(now, first.cache.sender.GetSilence()) {
+		return false
+	}
 	ticket, isSpent := next.sender.TrySpendEarly(o.getWork())
 	if !isSpent {
 		return false
 	}
 	budget.tokens--
+	first.cache.hedges.allowance--
 	o.cacheOrder = order
 	hedge := next.startAttempt(o, ticket, false)
 	hedge.isHedge, hedge.sibling, first.sibling = true, first, hedge
@@ -122,6 +126,9 @@ func (c *Client) recordSuccess(winner *attemptState) {
 		}
 		if winner.isHedge {
 			tokens = tokensPerUsefulHedge
+			if o.skippedCache.hedges.recordUsefulHedge(now); o.skippedCache.hedges.hasDeferredHedge {
+				c.earlyHedgeCheck.Schedule()
+			}
 		}
 	}
 	c.getRetryBudget(o.cell).addTokens(tokens, now)

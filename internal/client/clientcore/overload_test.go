@@ -55,6 +55,8 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 			t.Parallel()
 			f := newFleetFixture(t, 2, 100, 0.4)
 			f.world.RunFor(2 * time.Second)
+			// A crowded cache would get the keys of one to which a client has no connection yet.
+			require.True(t, f.world.RunUntil(func() bool { return len(f.clients)*len(f.cells)*cachesPerCell == f.countConnections() }, time.Minute))
 			f.forEachCache(func(cache *modelCache, _ int) { cache.serviceTime *= time.Duration(test.slowdown) })
 			f.isShed = test.isShed
 			f.world.RunFor(8 * time.Second)

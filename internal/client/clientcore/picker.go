@@ -74,7 +74,8 @@ func (r *router) dialSpareCache(o *cacheOrder, picked *cacheConn) {
 }
 
 // pickPreferredCache returns the first that exists of: o's first cache if it is healthy, a healthy cache with a replica, a healthy
-// cache of the cell, a responsive one, a responsive one of another cell if that is permitted, and the cache of o's rank.
+// cache of the cell, an answering one, a responsive one, a responsive one of another cell if that is permitted,
+// and the cache of o's rank.
 func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 	listed := r.cells.GetCell(o.cell).GetCacheAddresses()
 	if o.firstAddress != "" && o.skippedCache == nil && slices.Contains(listed, o.firstAddress) {
@@ -93,7 +94,7 @@ func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 	if cache := r.findHealthyCache(listed, o); cache != nil && o.unavailableCount < len(listed) {
 		return cache
 	}
-	if cache := r.findResponsiveCache(listed, o); cache != nil {
+	if cache := cmp.Or(r.findAnsweringCache(listed, o), r.findResponsiveCache(listed, o)); cache != nil {
 		return cache
 	}
 	if len(listed) == 0 || o.needsForwarding || r.tryBypassCell(o.cell) {
@@ -107,6 +108,14 @@ func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 
 func (r *router) findHealthyCache(addresses []string, o *cacheOrder) *cacheConn {
 	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache != o.skippedCache && cache.health.CheckHealth(r.loop.Now()) })
+}
+
+// findAnsweringCache prefers a cache with a penalty to one that has just stopped, and still counts as responsive.
+// A call whose two copies are both there would wait for its timeout.
+func (r *router) findAnsweringCache(addresses []string, o *cacheOrder) *cacheConn {
+	return r.findCache(addresses, o, func(cache *cacheConn) bool {
+		return cache != o.skippedCache && cache.peer.GetSilence() < hedgePolicy.MinDelay && cache.peer.CheckResponsiveness()
+	})
 }
 
 func (r *router) findResponsiveCache(addresses []string, o *cacheOrder) *cacheConn {

@@ -68,7 +68,9 @@ func (r *router) isSlowerThanPeers(cache *cacheConn, cell uint32) bool {
 		}
 	}
 	// The longer send interval shows a lasting lack of CPU. A pause must not double the load of the other cache.
-	isLastAlternative := otherCount == 1 && responsiveCount == 1 && cache.sender.GetSendInterval() > otherInterval
+	// That interval falls while the cache is avoided.
+	lacksCPU := cache.sender.GetSendInterval() > otherInterval || cache.slowness.excess >= minSlowDuration
+	isLastAlternative := otherCount == 1 && responsiveCount == 1 && lacksCPU
 	return otherCount >= minRemainingCaches && rpc.IsSlowerThanPeers(latency, otherSum/otherCount) ||
 		isLastAlternative && rpc.IsSlowerThanPeers(latency, otherSum*lastCacheLatencyPercent/100)
 }

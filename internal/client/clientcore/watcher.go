@@ -25,6 +25,10 @@ const watchSweepInterval = 20 * time.Millisecond
 // that start within slowWatchPeriod after one have the longest interval.
 const maxWatchCheckInterval, slowWatchPeriod = 5 * time.Second, time.Minute
 
+// maxRewatchDelay spreads the handshakes of all clients that have watched a failed cache, while the others take over its load.
+// It applies only to a client that has a connection for its calls.
+const maxRewatchDelay = time.Second
+
 // watchPingID is the ID of no call of a peer.
 const watchPingID = math.MaxUint64
 
@@ -244,7 +248,13 @@ func (w *routingWatcher) HandleClose(conn event.Conn, err error) {
 	if w.failureCount++; w.failureCount%2 == 0 {
 		w.refreshSeeds()
 	}
-	w.loop.After(addJitter(w.loop, getBackoff(w.failureCount)), w.connect)
+	delay := addJitter(w.loop, getBackoff(w.failureCount))
+	if w.isComplete && slices.ContainsFunc(w.router.caches, func(cache *cacheConn) bool {
+		return cache.peer.Address() != w.address && cache.peer.IsConnected()
+	}) {
+		delay += time.Duration(w.loop.Rand().Int64N(int64(maxRewatchDelay)))
+	}
+	w.loop.After(delay, w.connect)
 }
 
 func (w *routingWatcher) stop() {
