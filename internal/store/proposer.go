@@ -40,9 +40,11 @@ type proposer struct {
 	bulkStarters []func()
 	// runningCost is that of the writes that are admitted and not answered. maxRunningCost bounds their memory.
 	runningCost, maxRunningCost int
-	throttle                    *writeThrottle
-	lagThrottle                 *lagThrottle
-	trigger                     *event.Trigger
+	// pipeline covers the writes of all ranges.
+	pipeline    admission.CommitPipeline
+	throttle    *writeThrottle
+	lagThrottle *lagThrottle
+	trigger     *event.Trigger
 	// queue has the leaders for the next round, and round those that the current one has yet to visit.
 	queue, round []*leadership
 	// inFlight holds the request hashes of all proposals. With the table of applied requests it covers
@@ -145,7 +147,7 @@ func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Ver
 		batch.call.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", p.self.Address)
 	case p.runningCost >= p.maxRunningCost:
 		return admission.ResourceFull
-	case p.runningCost >= minRunningCost && r.leader.writes.checkFullness(p.maxRunningCost-p.runningCost, p.loop.Now()):
+	case p.runningCost >= minRunningCost && p.checkFullness(&r.leader.writes):
 		return admission.FlowBlocked
 	case p.lagThrottle.hasLaggingVoter(r) && p.lagThrottle.checkBlocked(batch.findMajorityAccount(), p.loop.Now()):
 		return admission.FlowBlocked
@@ -158,6 +160,16 @@ func (p *proposer) tryAdmit(batch *writeBatch, wait time.Duration) admission.Ver
 		p.admitWrites(r, batch)
 	}
 	return admission.Started
+}
+
+// checkFullness reports whether the range of q may admit no further write. While all ranges are late, they wait for something
+// that they share, such as a link. The store's pipeline then bounds them together, and the queue divides that by account.
+// Otherwise each range would keep its least limit, and a flood would have one for each of its ranges.
+func (p *proposer) checkFullness(q *writeQueue) bool {
+	now := p.loop.Now()
+	isProbe := q.runningCost == 0 && !q.pipeline.IsLate() // It may show that the range shares nothing with the late ones.
+	return q.checkFullness(p.maxRunningCost-p.runningCost, now) ||
+		!isProbe && p.pipeline.IsStanding(now) && p.pipeline.CheckFullness(p.runningCost, now)
 }
 
 func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
@@ -204,6 +216,7 @@ func (p *proposer) admitWrites(r *localReplica, batch *writeBatch) {
 	p.runningCost += cost
 	q.runningCost += cost
 	batch.admittedAt, batch.passage = p.loop.Now(), admission.Passage{Cost: int32(cost), UsedCost: int32(q.runningCost), IsAlone: isAlone}
+	batch.storePassage = admission.Passage{Cost: int32(cost), UsedCost: int32(p.runningCost), IsAlone: isAlone && p.runningCost == cost}
 	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(q.proposals) > 0)
 	p.enqueueWrites(r.leader, batch)
 }

@@ -29,9 +29,9 @@ type writeBatch struct {
 	// cost is that of the other writes.
 	cost int
 	// admitted is the writes that hold passage.Cost in the proposer and in their range since admittedAt.
-	admitted   []*wire.Write
-	passage    admission.Passage
-	admittedAt time.Duration
+	admitted              []*wire.Write
+	passage, storePassage admission.Passage
+	admittedAt            time.Duration
 	// copyCount counts the admitted writes with writeop.Cost.CopiesPrevious.
 	copyCount int
 	// reservedIndex is the log index for which the witnesses have recorded the writes in advance, or 0.

@@ -48,6 +48,7 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 func (p *proposer) recordCompletion(l *leadership, batch *writeBatch) {
 	if batch.passage.Cost > 0 { // A controller's writes bypass the admission.
 		l.writes.pipeline.RecordLatency(batch.passage, l.writes.runningCost, p.loop.Now()-batch.admittedAt, p.loop.Now())
+		p.pipeline.RecordLatency(batch.storePassage, p.runningCost, p.loop.Now()-batch.admittedAt, p.loop.Now())
 		p.load.saturation.recordLatency(batch.call.QueueWait+p.loop.Now()-batch.admittedAt, len(batch.results))
 	}
 }

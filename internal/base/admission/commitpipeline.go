@@ -38,6 +38,14 @@ func (p *CommitPipeline) CheckFullness(usedCost int, now time.Duration) bool {
 	return isFull
 }
 
+// IsLate reports whether the latest work has exceeded the target latency.
+func (p *CommitPipeline) IsLate() bool { return p.pipeline.window.lateness.since != 0 }
+
+// IsStanding reports whether all work has been late for a while, and some of it has ended within steadyRateLifetime.
+func (p *CommitPipeline) IsStanding(now time.Duration) bool {
+	return p.pipeline.window.lateness.isStanding && now-p.completedAt < steadyRateLifetime
+}
+
 // RecordLatency is like that of Pipeline.
 func (p *CommitPipeline) RecordLatency(passage Passage, usedCost int, latency, now time.Duration) {
 	// A stall ages the rate by only standingInterval, so that its backlog gets the whole allowance.

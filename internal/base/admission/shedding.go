@@ -110,7 +110,8 @@ func (q *Queue[T]) isOverdue(r *round[T], a *account[T], f *flow[T], now time.Du
 	if now >= head.deadline || f.hasExpired && wait >= (head.deadline-head.pushedAt)/expiredFlowDivisor {
 		return true
 	}
-	return wait >= q.maxWait && !f.wasPaused && (f.isOverloaded() || a.isOverloaded() || r.isOverloaded()) && r.isHeavy(a, f)
+	isOverloaded := f.isOverloaded() || a.isOverloaded() || r.isOverloaded()
+	return wait >= q.maxWait && !f.wasPaused && isOverloaded && a.isHeavyPartOf(&r.backlog, r.accountCount)
 }
 
 // dropEmptyFlows also drops the empty accounts that have no debt.
