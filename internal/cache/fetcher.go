@@ -43,7 +43,7 @@ type fetch struct {
 type fetchState struct {
 	target      *rangeState
 	key         []byte
-	keyHash     uint64
+	fillKey     uint64
 	scan        *wire.Scan
 	work        admission.Work
 	minPosition routing.Position
@@ -62,7 +62,7 @@ type fetchState struct {
 // hedges, and fills the entry table with the results.
 type fetcher struct {
 	worker *worker
-	// fills holds the point fetches that other reads may join, by key hash. Joining is safe because
+	// fills holds the point fetches that other reads may join, by getFillKey. Joining is safe because
 	// each read tests the result against its own barrier. A fallback is never joined: it is fresh
 	// only for requests that arrived before it was sent.
 	fills       intmap.Map[*fetch]
@@ -84,13 +84,16 @@ func newFetcher(w *worker, config *Config) *fetcher {
 	return f
 }
 
+// getFillKey separates the fetches of one key by account and class, because a fetch waits and is shed as their work.
+func (r *read) getFillKey() uint64 { return r.keyHash ^ (uint64(r.account)<<32 | uint64(r.class)) }
+
 // startFetch makes r wait for a result at minPosition or later, or for the fill of its key that is
 // already in flight, whatever its position.
 func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 	if f.memory.tryStart(r, minPosition) {
 		return
 	}
-	if fill := f.fills.Get(r.keyHash); fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
+	if fill := f.fills.Get(r.getFillKey()); fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
 		f.worker.stats.joinedFills.Add(1)
 		fill.addWaiter(r)
 		return
@@ -132,7 +135,7 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 func (f *fetcher) beginFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {
 	started := f.newFetch(r, store, minPosition)
 	if r.scan == nil {
-		f.fills.Set(r.keyHash, started)
+		f.fills.Set(started.fillKey, started)
 	}
 	switch {
 	case f.local.reader != nil && f.local.findReplica(r.target) == nil:
@@ -192,7 +195,7 @@ func (f *fetcher) resumeFetch(pending *fetch, ticket *admission.Ticket, wait tim
 func (f *fetcher) newFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {
 	started := f.fetchPool.take()
 	started.fetchState = fetchState{
-		target: r.target, key: append(started.keyStorage[:0], r.key...), keyHash: r.keyHash, scan: r.scan,
+		target: r.target, key: append(started.keyStorage[:0], r.key...), fillKey: r.getFillKey(), scan: r.scan,
 		work: r.getStoreWork(), minPosition: minPosition, isFallback: r.isFallback,
 		waiters: started.waiterStorage[:0], store: store, sentAt: f.worker.loop.Now(),
 	}
@@ -268,8 +271,8 @@ func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidat
 }
 
 func (f *fetcher) deliverOutcome(pending *fetch, result candidate, failure *wire.Error) {
-	if f.fills.Get(pending.keyHash) == pending {
-		f.fills.Set(pending.keyHash, nil)
+	if f.fills.Get(pending.fillKey) == pending {
+		f.fills.Set(pending.fillKey, nil)
 	}
 	if failure == nil && pending.scan == nil && len(pending.target.witnesses) > 0 {
 		f.worker.entries.store(pending.key,
