@@ -276,7 +276,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A scenario assumed that a replay takes at most 500 ms](bugs/flaky-frozen-range-scenario.md)
 - [Tests that failed by chance](bugs/flaky-tests.md)
 - [Clients that read no replies stalled the others on a slow cache](bugs/flaky-unread-objects.md)
-- [A flood over many ranges starves a quiet account](bugs/flood-gets-share-per-range.md)
+- [A flood over many ranges starved a quiet account](bugs/flood-gets-share-per-range.md)
 - [A flood keeps a slower follower behind, and the status does not show it](bugs/flood-keeps-follower-behind.md)
 - [A flood's own queue passed for a slow disk](bugs/flood-raises-base-latency.md)
 - [A flood of large objects fails quiet accounts of the same client or proxy](bugs/flood-takes-connection-memory.md)
@@ -333,6 +333,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The gateway trusted the checksums of a file, and the sizes of a copy](bugs/gateway-unbound-checksums.md)
 - [The gateway stored bytes that it had not verified](bugs/gateway-unverified-payload.md)
 - [A delayed write of a killed gateway upgrade replaced an acknowledged part](bugs/gateway-upgrade-delayed-write.md)
+- [A get was shed with the fetch that it had joined](bugs/get-is-shed-with-joined-fetch.md)
 - [The Go client delayed or refused calls without need](bugs/go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bugs/grpc-errors.md)
 - [The controller repeated an impossible hand-off without end](bugs/hand-off-to-unreachable-store.md)
@@ -370,7 +371,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One large request made a quiet account wait for the write throttle](bugs/large-request-exceeds-overdraft.md)
 - [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bugs/late-commit.md)
-- [On slow stores, a later request of its account fails a part of a batch](bugs/later-request-sheds-batch.md)
+- [On slow stores, a later request of its account failed a part of a batch](bugs/later-request-sheds-batch.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
 - [An HTTP call above its account's limit was refused after a second](bugs/limited-call-is-refused-late.md)
@@ -421,7 +422,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A proxy without any cache stayed ready](bugs/proxy-without-caches-stays-ready.md)
 - [A conditional put restored a freed location](bugs/put-restores-freed-location.md)
 - [Quarantined data blocked a rebuild just above the reserve](bugs/quarantine-blocks-rebuild.md)
-- [A quiet account's calls expire in a Go client that carries a flood](bugs/quiet-account-waits-for-credit.md)
+- [A quiet account's calls expired in a Go client that carried a flood](bugs/quiet-account-waits-for-credit.md)
 - [The race detector crashed in a test of the admin service](bugs/race-detector-crashes-in-bubble.md)
 - [A range with hundreds of reads could show no load](bugs/range-with-few-reads-has-no-load.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
@@ -521,6 +522,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Slow position holders kept a range without a leader](bugs/slow-holders-keep-range-leaderless.md)
 - [An import with a low rate loaded nothing beside other imports](bugs/slow-import-starves.md)
 - [A busy range never finished a move to a slower or distant store](bugs/slower-learner-never-promoted.md)
+- [An overload by small accounts starved every costlier request](bugs/small-accounts-starve-pages.md)
 - [A cell of four or five machines waits for one machine after a power loss](bugs/small-cell-waits-after-power-loss.md)
 - [Small observations about the gateway and the clients](bugs/small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bugs/small-requests-large-values.md)

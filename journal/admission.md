@@ -136,3 +136,32 @@ A quiet account's p50 is still 200 to 290 ms in these floods. The caches take th
 | Tuned values | 44 | 61 |
 
 Three values went. Of the 20 new ones, 13 belong to the gate and HTTP/2, 3 to the client and credit, 3 to handshakes and 1 to backups and imports. Sizes that only estimate memory are not counted.
+
+## Turns by account
+
+A queue took turns among flows, so [a flood had a share for each range](bugs/flood-gets-share-per-range.md). It now has two levels of deficit round robin: the accounts of a class, and the flows of an account.
+
+- **An account that has become empty stays in the round** until its next turn without debt. Otherwise one that sends a large request whenever its last has started would never pay for it, and one with evenly spaced small requests would always count as new. A random test with accounts at up to 90% of an equal share passed 2,000 seeds. The old queue failed the first.
+- **A new flow with a large request yields to the account's other flows.** With a credit of 27 and a send interval of 0.7 s, a packet carries one page, and a get behind two of them expired.
+- **Shedding looks at the account alone.** If a flow also had to be long within its account, the short flows of a flood over 80 ranges started too late, and a sixth of the goodput timed out.
+
+The change also had to make the queue cheaper, because every request of a backlog passes it. Entries, flows and accounts are now pooled nodes, an account's first flow needs no lookup of its own, and a sweep runs only once some entry can be overdue. An empty queue holds its pools through a weak pointer, so thousands of idle connections keep no memory.
+
+`BenchmarkQueue` times one push and one start behind a backlog of 10,000 items, in three alternating runs on a shared machine:
+
+| Backlog | Before, ns | Before, bytes allocated | After, ns | After, bytes allocated |
+| --- | --- | --- | --- | --- |
+| One flow | 89; 71; 91 | 142 | 51; 46; 72 | 0 |
+| One account with 100 lanes | 122; 102; 112 | 61 | 69; 65; 79 | 0 |
+| 100 accounts | 118; 102; 132 | 61 | 57; 58; 92 | 0 |
+| One item for each account | 203; 172; 238 | 0 | 125; 158; 202 | 0 |
+
+A request that finds the queue empty passes none of this code.
+
+Three tests of the fleet simulation were close to their limits, and the new order changed which seeds fail:
+
+| Test | Seeds that failed before | With turns by account | Change | Then |
+| --- | --- | --- | --- | --- |
+| `TestColdStartMakesItsFurtherHandshakesGradually` | 2 of 8 | The default seed | [Dials that rise gradually](cold-start.md#two-floods-of-dials) | 0 of 8 |
+| `TestBusyHostIsAvoidedAfterTheLossOfAZone` | 4 of 12 | 6 of 12 | A client avoids the slower of two caches at 1.25 times the usual threshold, instead of 1.5. Its latency had been about at the threshold. | 3 of 16 |
+| `TestColdStartOf5000ClientsOnCachesOfOneCore` | 0 of 12 | 2 of 12, with one or two calls | None | 1 of 8 |

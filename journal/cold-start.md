@@ -47,7 +47,7 @@ A second trigger appeared on the way. A Go client counts as ready at its proxy's
 
 ## Two floods of dials
 
-The test has a sixteenth of the size. With an eighth, all of 8 seeds lost 7,700 to 9,500 calls between the 19th and the 28th second. Once the first handshakes had ended, the send interval dipped below 100 ms, no cache was crowded, and all clients dialed at once. A cache now stays crowded until its interval is 50 ms, and 6 of the 8 seeds lose no call in 23 s. The others lose 1,062 and 3,344. With 40 ms or 0, all 8 pass, but 500 busy clients stay unconnected for too long (`TestKeysLeaveSlowCacheAndReturn`), or keys move between equally overloaded caches. Any threshold releases all clients together, so a rate of dials that the cache grants would be the better design.
+The test has a sixteenth of the size. With an eighth, all of 8 seeds lost 7,700 to 9,500 calls between the 19th and the 28th second. Once the first handshakes had ended, the send interval dipped below 100 ms, no cache was crowded, and all clients dialed at once. A cache now stays crowded until its interval is 50 ms, and 6 of the 8 seeds lose no call in 23 s. The others lose 1,062 and 3,344. With 40 ms or 0, all 8 pass, but 500 busy clients stay unconnected for too long (`TestKeysLeaveSlowCacheAndReturn`), or keys move between equally overloaded caches. Any threshold releases all clients together, so a rate of dials is the better design. The number of calls that pay for a dial now falls with the square of the interval below 100 ms, and a cache stays crowded down to 12 ms. All 8 seeds then lose no call, and the busy clients still connect in time.
 
 A flood has the same effect, and **is not fixed**. These runs have a sixteenth of the size, and raise the load from second 12 on to 160,000 calls per second, four times what the connected cell serves. Each row has two seeds.
 
