@@ -13,6 +13,13 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
+// runWithAndWithoutTrigger runs test as two subtests, because a test can have only one scenario. Each test ends by
+// requiring that its symptom equals hasTrigger. Once the bug is fixed, that becomes require.False of the symptom.
+func runWithAndWithoutTrigger(t *testing.T, test func(t *testing.T, hasTrigger bool)) {
+	t.Run("control", func(t *testing.T) { test(t, false) })
+	t.Run("trigger", func(t *testing.T) { test(t, true) })
+}
+
 // The link between the stores is the limit that all ranges share. See journal/bugs/flood-gets-share-per-range.md.
 func TestFloodOverManyRangesFailsNoQuietAccountOnSlowLinks(t *testing.T) {
 	const bytesPerSecond = 1 << 20
