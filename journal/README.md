@@ -368,6 +368,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A lagging store verified its rolled-back peers](bugs/lagging-store-verifies-peers.md)
 - [A large acknowledgement broke a proxy's shared connections](bugs/large-acknowledgement-breaks-proxy.md)
 - [A small cache always refuses a valid large batch](bugs/large-batch-never-fits.md)
+- [Large gRPC and JSON calls fail quiet accounts on their connection](bugs/large-calls-fill-connection.md)
 - [One large request made a quiet account wait for the write throttle](bugs/large-request-exceeds-overdraft.md)
 - [The last copy of a lost write was deleted without an alert](bugs/last-copy-deleted-silently.md)
 - [A write committed after its retry window and after a read](bugs/late-commit.md)

@@ -8,6 +8,7 @@ package proxy
 import (
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -32,6 +33,8 @@ const (
 	cpusPerLoop, maxDefaultLoopCount = 2, 4
 	// A loop with crowdedCallCount calls in progress reaches its capacity even if each takes a millisecond longer.
 	crowdedCallCount = 64
+	// The HTTP server holds the memory of a full page until its call stalls, and a first attempt may take a second.
+	pageStallAge = 100 * time.Millisecond
 
 	cutOffMessage = "the proxy has no connection to any cache"
 )
@@ -159,14 +162,23 @@ func (p *Proxy) SubmitAll(requests []*wire.Message, done func(index int, reply *
 // startCall must run on the loop with index. The reply is valid only until done returns. Only a native caller has
 // another way to the caches, so the others wait for their return.
 func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, isNative bool, done func(reply *wire.Message), tryStall func(cell uint32) bool) {
+	hasEnded, member := false, p.group.Members[index]
 	finishCall := func(reply *wire.Message) {
 		p.countReply(m, reply)
+		hasEnded = true
 		done(reply)
 	}
-	if member := p.group.Members[index]; isNative && member.HasNoConnection() {
+	if isNative && member.HasNoConnection() {
 		finishCall(rpc.NewError(wire.Code_CODE_UNAVAILABLE, cutOffMessage))
-	} else {
-		member.Call(m, request, rpc.GetTimeout(request), finishCall).TryStall = tryStall
+		return
+	}
+	operation := member.Call(m, request, rpc.GetTimeout(request), finishCall)
+	if operation.TryStall = tryStall; !isNative && tryStall != nil && m.Kind == method.KindPage {
+		p.loops[index].After(pageStallAge, func() {
+			if !hasEnded {
+				tryStall(operation.GetCell()) // Without a share, the page keeps running.
+			}
+		})
 	}
 }
 

@@ -11,7 +11,7 @@ var limitMutants = []mutant{
 	{"iteration-reads-every-client", "internal/net/transport", replace("net/transport", "return s.clientWorkBytes < maxClientWorkBytes", "return true")},
 	{"cached-value-is-not-reserved", "internal/cache", replace("cache", "return missingBytes <= 0 ||", "return true ||")},
 	{"stalled-work-has-no-share", "internal/client/clientcore", replace("base/admission", "	if !b.TryAcquire(stalled) {", "	if b.Charge(stalled); false {")},
-	{"connection-memory-ignores-accounts", "internal/cache", replace("base/admission", "!b.hasShare(Holding{r.Holder, byteCount}, freeBytes) ||", "freeBytes < 0 ||")},
+	{"connection-memory-ignores-accounts", "internal/cache", replace("base/admission", "!b.HasShare(Holding{r.Holder, byteCount}, freeBytes) ||", "freeBytes < 0 ||")},
 	{"limits-follow-routes", scenariosPackage, replace("cache", "update.Settings != nil && ", "false && ")},
 	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi", "b.reservation.reserve(decodedInputFactor * count)", "b.reservation.reserve(0)")},
 }

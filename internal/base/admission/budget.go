@@ -8,8 +8,8 @@ const (
 	accountFactor = 4
 	// groupFactor bounds the background work of all accounts together, and likewise the stalled work.
 	groupFactor = 8
-	// These bound the stalled work of one destination, and that of one account at one destination.
-	destinationDivisor, stalledAccountDivisor = 2, 4
+	// Once all stalled work has stalledFactor, the divisors bound that of one destination, and that of one account there.
+	stalledFactor, destinationDivisor, stalledAccountDivisor = 2, 2, 4
 )
 
 // Holder names the share of a FairBudget that work counts against.
@@ -80,12 +80,15 @@ func (b *FairBudget) GetUncontendedCapacity() int { return b.capacity - b.capaci
 
 // TryAcquire reports whether the work of holding may start. If so, the caller must later Release its cost, at once or in parts.
 func (b *FairBudget) TryAcquire(holding Holding) bool {
-	if b.totalCost+holding.Cost > b.GetUncontendedCapacity() && !b.hasShare(holding, b.capacity-b.totalCost) {
+	if b.totalCost+holding.Cost > b.GetUncontendedCapacity() && !b.HasShare(holding, b.capacity-b.totalCost) {
 		return false
 	}
 	b.addCost(holding.Holder, holding.Cost)
 	return true
 }
+
+// GetCost returns what holder holds.
+func (b *FairBudget) GetCost(holder Holder) int { return b.getCosts(holder).Get(holder.getKey()) }
 
 // Charge is like TryAcquire for work that is running already.
 func (b *FairBudget) Charge(holding Holding) { b.addCost(holding.Holder, holding.Cost) }
@@ -96,7 +99,7 @@ func (b *FairBudget) Release(holding Holding) { b.addCost(holding.Holder, -holdi
 // TryStall replaces holding, which was admitted, by cost in the share of destination. It changes nothing if that share is full.
 func (b *FairBudget) TryStall(holding *Holding, destination uint32, cost int) bool {
 	b.Release(*holding)
-	stalled := Holding{holding.getStalledHolder(destination), cost}
+	stalled := Holding{holding.GetStalledHolder(destination), cost}
 	if !b.TryAcquire(stalled) {
 		b.addCost(holding.Holder, holding.Cost)
 		return false
@@ -108,7 +111,8 @@ func (b *FairBudget) TryStall(holding *Holding, destination uint32, cost int) bo
 // IsEmpty reports whether all cost has been released.
 func (b *FairBudget) IsEmpty() bool { return b.totalCost == 0 }
 
-func (h Holder) getStalledHolder(destination uint32) Holder {
+// GetStalledHolder returns the holder of the work of h that waits for destination.
+func (h Holder) GetStalledHolder(destination uint32) Holder {
 	return Holder{Account: h.Account, Destination: destination, Class: h.Class, IsStalled: true}
 }
 
@@ -119,13 +123,15 @@ func (b *FairBudget) getCosts(holder Holder) *intmap.Map[int] {
 	return &b.runningCosts
 }
 
-// hasShare applies the thresholds of a contended budget with freeCost.
-func (b *FairBudget) hasShare(holding Holding, freeCost int) bool {
-	heldCost := b.getCosts(holding.Holder).Get(holding.getKey())
+// HasShare applies the thresholds of a contended resource with freeCost, which may be another than the capacity of b.
+func (b *FairBudget) HasShare(holding Holding, freeCost int) bool {
+	heldCost := b.GetCost(holding.Holder)
 	if heldCost > 0 {
 		freeCost -= max(holding.Cost-1, 0) // Otherwise one large request could take what is left for the other accounts.
 	}
 	switch {
+	case holding.IsStalled && b.stalledCost < stalledFactor*freeCost:
+		return true
 	case holding.IsStalled:
 		destinationCost := b.destinationCosts.Get(uint64(holding.Destination))
 		return stalledAccountDivisor*heldCost < freeCost && destinationDivisor*destinationCost < freeCost && b.stalledCost < groupFactor*freeCost

@@ -28,7 +28,7 @@ func (r *Reservation) Split(byteCount int) Reservation {
 // TryReserve adds byteCount bytes of memory to r, unless its holder has its share of that.
 func (b *FairBudget) TryReserve(memory Memory, r *Reservation, byteCount int) bool {
 	if freeBytes, isReserved := memory.TryReserveUncontended(byteCount); !isReserved {
-		if !b.hasShare(Holding{r.Holder, byteCount}, freeBytes) || !memory.TryReserve(byteCount) {
+		if !b.HasShare(Holding{r.Holder, byteCount}, freeBytes) || !memory.TryReserve(byteCount) {
 			return false
 		}
 		b.addCost(r.Holder, byteCount)
@@ -48,8 +48,8 @@ func (b *FairBudget) ReleaseReservation(memory Memory, r Reservation) {
 
 // TryStallReservation is TryStall for r.
 func (b *FairBudget) TryStallReservation(memory Memory, r *Reservation, destination uint32) bool {
-	stalled := Holding{r.getStalledHolder(destination), int(r.byteCount)}
-	if freeBytes, isUncontended := memory.TryReserveUncontended(0); !isUncontended && !b.hasShare(stalled, freeBytes+stalled.Cost) {
+	stalled := Holding{r.GetStalledHolder(destination), int(r.byteCount)}
+	if freeBytes, isUncontended := memory.TryReserveUncontended(0); !isUncontended && !b.HasShare(stalled, freeBytes+stalled.Cost) {
 		return false
 	}
 	b.addCost(r.Holder, -int(r.countedBytes))

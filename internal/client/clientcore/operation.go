@@ -70,6 +70,9 @@ func (o *Operation) Cancel() {
 	}
 }
 
+// GetCell returns the cell to which the operation is sent.
+func (o *Operation) GetCell() uint32 { return o.cell }
+
 func (o *Operation) isWrite() bool { return o.method.Kind == method.KindWrite }
 
 // getWork describes the next attempt to a sender.

@@ -19,6 +19,8 @@ const (
 	// would be refused. Smaller requests are exempt, because each HTTP request starts with the same reservation.
 	largeRequestBytes                                 = 128 << 10
 	headroomFactor, headroomDivisor, smallBudgetBytes = 128, 5, 16 << 20
+	// Once only the headroom of a page is free, the accounts that hold little still divide 1/lightHolderDivisor of it.
+	lightHolderDivisor = 16
 )
 
 // Lease is one connection's part of a budget. A nil *Lease has no limit.
@@ -53,12 +55,13 @@ func (l *Lease) TryReserve(byteCount int) bool {
 }
 
 // TryReserveUncontended is like TryReserve while half of the budget is free, and the connection has less than about half
-// of its share. Otherwise it returns how much more the connection may reserve in requests of this size.
+// of its share. Otherwise it returns how much more the connection may reserve without taking the headroom of a page.
 func (l *Lease) TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool) {
 	if l != nil && !l.isAlreadyReserved(byteCount) {
 		budgetFreeBytes, heldBytes := l.budget.getFreeBytes(), l.getHeldBytes()
-		spareBytes := budgetFreeBytes - heldFactor*heldBytes - l.budget.getHeadroomBytes(byteCount)
-		if freeBytes = spareBytes / (heldFactor + 1); freeBytes < heldBytes || 2*budgetFreeBytes < l.budget.config.CapacityBytes {
+		spareBytes := budgetFreeBytes - heldFactor*heldBytes - requestFactor*byteCount
+		freeBytes = max(spareBytes-l.budget.config.CapacityBytes/headroomDivisor, spareBytes/lightHolderDivisor) / (heldFactor + 1)
+		if freeBytes < heldBytes || 2*budgetFreeBytes < l.budget.config.CapacityBytes {
 			return freeBytes + byteCount, false
 		}
 	}
@@ -66,17 +69,30 @@ func (l *Lease) TryReserveUncontended(byteCount int) (freeBytes int, isReserved 
 	return 0, true
 }
 
-// TryExtend is TryReserve for a request that has reservedBytes, and that may need more than the share of a connection.
-// It can take all memory that leaves the budget above low, if the connection's other requests are within their share of that.
-func (l *Lease) TryExtend(reservedBytes, byteCount int) bool {
-	if l != nil && heldFactor*(int(l.requestBytes.Load())-reservedBytes)+byteCount > l.budget.getFreeBytes()-l.budget.getLowBytes() {
-		return l.TryReserve(byteCount)
+// IsOversized reports whether a request of byteCount can exceed the share of a connection that has no other.
+func (l *Lease) IsOversized(byteCount int) bool {
+	return l != nil && byteCount > l.budget.config.CapacityBytes/8
+}
+
+// MoveRequest moves reservedBytes to a new lease, so that an oversized request takes nothing of the connection's share.
+func (l *Lease) MoveRequest(reservedBytes int) *Lease {
+	moved := &Lease{budget: l.budget}
+	moved.Reserve(reservedBytes)
+	l.Release(reservedBytes)
+	return moved
+}
+
+// TryReserveOversized is TryReserve for a result of MoveRequest. It can take all memory that leaves the budget above low.
+func (l *Lease) TryReserveOversized(byteCount int) bool {
+	if byteCount > l.budget.getFreeBytes()-l.budget.getLowBytes() {
+		l.budget.refusalCount.Add(1)
+		return false
 	}
 	l.Reserve(byteCount)
 	return true
 }
 
-// GetMaxRequestBytes returns what TryExtend grants one request on an idle node, whose connections take an eighth of the budget.
+// GetMaxRequestBytes returns what an oversized request gets on an idle node, whose connections take an eighth of the budget.
 func (l *Lease) GetMaxRequestBytes() int {
 	if l == nil {
 		return math.MaxInt

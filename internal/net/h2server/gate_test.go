@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,8 +34,8 @@ func (g *scriptedGate) TryHold(byteCount int) bool {
 	return true
 }
 
-func (g *scriptedGate) Offer(_ *unary.Request, body []byte, _ int, call unary.Call) *unary.Response {
-	if string(body) == "refuse" {
+func (g *scriptedGate) Offer(request *unary.Request, body []byte, _ int, call unary.Call) *unary.Response {
+	if request.WaitingBodyBytes = unary.MaxUnreadBodyBytes; string(body) == "refuse" {
 		return scriptedRefusal
 	}
 	g.calls <- call
@@ -108,6 +109,16 @@ func TestWaitingCallsLeaveTheConnectionOpenToOthers(t *testing.T) {
 	(<-gate.calls).Start(gate)
 	c.requireResponse(7, "202", body)
 	requireValue(t, &gate.endCount, 2)
+}
+
+func TestLargeWaitingCallsLeaveTheConnectionOpenToOthers(t *testing.T) {
+	const callCount, frameCount = 10, 6
+	c, gate := dialGated(t)
+	for id := uint32(1); id < 2*callCount; id += 2 { // Those beyond maxHeldBodyBytes together exceed the connection's window.
+		c.sendCall(id, true, slices.Repeat([]string{strings.Repeat("x", maxFrameBytes)}, frameCount)...)
+	}
+	require.Zero(t, c.countDataBytes())
+	require.Len(t, gate.calls, callCount)
 }
 
 func TestIncompleteCallsAreChargedUntilTheyEnd(t *testing.T) {

@@ -30,7 +30,7 @@ const (
 	maxFrameBytes    = 16 << 10
 	frameHeaderBytes = 9
 	// receiveWindowBytes bounds the request bodies of one connection that no handler has read.
-	receiveWindowBytes = 256 << 10
+	receiveWindowBytes = unary.MaxUnreadBodyBytes
 	// Without a gate, maxStreamCount streams may be open. Twice as many handlers that no gate has started may run,
 	// because one outlives the reset of its stream.
 	maxStreamCount = 250

@@ -231,6 +231,10 @@ func (s *stream) receiveData(data []byte, frameBytes int, isLast bool) error {
 		s.body.Write(data)
 		s.bodyChanged.Broadcast()
 		frameBytes -= len(data)
+		if s.stage == stageWaiting && s.body.Len() <= s.head.WaitingBodyBytes {
+			s.releasedBytes += len(data)
+			s.releaseInput(len(data), 0)
+		}
 	}
 	if isLast {
 		s.failBody(io.EOF)

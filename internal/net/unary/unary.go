@@ -57,6 +57,9 @@ type Ticket interface {
 // Field is a valid header or trailer, with a name in lower case.
 type Field = hpack.HeaderField
 
+// MaxUnreadBodyBytes bounds the part of a body that has arrived, and that no handler has read.
+const MaxUnreadBodyBytes = 256 << 10
+
 // Request is a POST request.
 type Request struct {
 	// Path includes the query, and is not decoded.
@@ -67,6 +70,9 @@ type Request struct {
 	Body          io.Reader
 	// IsBodyOffered is set if Gate.Offer gets the whole body.
 	IsBodyOffered bool
+	// WaitingBodyBytes may be set by Gate.Offer, which then has the memory for that much of the body while the call waits.
+	// Those bytes do not hold the connection's window, and so the bodies of other calls.
+	WaitingBodyBytes int
 	// Ticket is nil unless a Gate has started the request.
 	Ticket Ticket
 }

@@ -96,7 +96,7 @@ func (a *batchAdmission) divideOperations(operations []batchOperation) (demands 
 		key := uint64(work.Account)<<32 | uint64(work.Lane)<<8 | uint64(work.Class)
 		number := partNumbers.Get(key)
 		if number == 0 {
-			demands = append(demands, demand{work: work})
+			demands = append(demands, demand{work: work, lease: a.ticket.lease})
 			number = len(demands)
 			partNumbers.Set(key, number)
 		}
@@ -166,7 +166,7 @@ func (a *batchAdmission) tryStall(index int, destination uint32, byteCount int) 
 	defer g.mutex.Unlock()
 	if len(a.stalled) == 0 {
 		rest := admission.Holding{Holder: a.ticket.memory.Holder, Cost: max(0, a.ticket.memory.Cost-a.ticket.operationBytes)}
-		if !g.memory.TryStall(&rest, destination, rest.Cost) {
+		if !a.ticket.tryStallHolding(&rest, destination, rest.Cost) {
 			return false
 		}
 		a.ticket.memory.Cost, a.stalled = a.ticket.memory.Cost-rest.Cost, append(a.stalled, rest)
@@ -174,7 +174,7 @@ func (a *batchAdmission) tryStall(index int, destination uint32, byteCount int) 
 	t := a.getPart(index).ticket
 	memory := t.getOperationMemory(1)
 	runningBytes := memory.Cost
-	if !g.memory.TryStall(&memory, destination, byteCount) {
+	if !t.tryStallHolding(&memory, destination, byteCount) {
 		return false
 	}
 	t.removeOperations(1, runningBytes)

@@ -56,6 +56,9 @@ type batchOutcome struct {
 func (b *batch) runOperations(ctx context.Context, timeout time.Duration) {
 	b.outcomes, b.progress = make([]batchOutcome, len(b.operations)), make(chan struct{}, 1)
 	ticket := b.reservation.getTicket()
+	if ticket != nil {
+		b.reservation.setHolder(ticket.work)
+	}
 	ticket.pause()
 	defer ticket.resume()
 	defer b.close()
@@ -73,6 +76,7 @@ func (b *batch) runOperations(ctx context.Context, timeout time.Duration) {
 		if isSubmitted && b.runningCount == 0 && pendingCount > 0 {
 			b.releaseEndedOperations()
 			b.admission.chargeStalledBytes(b.reservation.getBytes())
+			b.reservation.limitCountedBytes(0)
 			ticks = nil
 		}
 		b.mutex.Unlock()

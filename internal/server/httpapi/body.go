@@ -29,6 +29,8 @@ const (
 	decodedElementBytes = 128
 	// requestBytes covers the elements of a message of up to maxUncountedBytes.
 	maxUncountedBytes = 128
+	// The memory of a body beyond largeBodyBytes counts for the account that those bytes name.
+	largeBodyBytes = 4 << 10
 
 	gzipEncoding = "gzip"
 )
@@ -81,7 +83,8 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 		return nil, limits.newOversizeError()
 	}
 	var input bytes.Buffer
-	if err := limits.readBoundedBody(&input, &io.LimitedReader{R: request.Body}); err != nil {
+	reserved := getReservation(request.Context())
+	if err := limits.readBoundedBody(&input, &io.LimitedReader{R: request.Body}, reserved, request.URL.Path); err != nil {
 		return nil, err
 	}
 	mediaType, _, _ := strings.Cut(strings.ToLower(request.Header.Get("Content-Type")), ";")
@@ -94,7 +97,6 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 		}
 		encodingHeader = "Grpc-Encoding"
 	}
-	reserved := getReservation(request.Context())
 	if isCompressed && len(message) > 0 {
 		if request.Header.Get(encodingHeader) != gzipEncoding {
 			return input.Bytes(), nil // Connect refuses it, and names the encodings that it knows.
@@ -103,6 +105,9 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 			return nil, err
 		}
 		request.Header.Del(encodingHeader)
+		if len(message) > largeBodyBytes {
+			reserved.recordPrefix(request.URL.Path, message[:largeBodyBytes])
+		}
 		if err := reserved.reserve(decodedInputFactor * len(message)); err != nil {
 			return nil, err
 		}
@@ -116,10 +121,15 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 	return append(appendGRPCPrefix(nil, len(message)), message...), nil
 }
 
-// readBoundedBody sets the limit of body, and reads it into input.
-func (l *bodyLimits) readBoundedBody(input *bytes.Buffer, body *io.LimitedReader) error {
-	body.N = int64(l.maxBytes) + 1
+// readBoundedBody sets the limit of body, and reads it into input. reserved is the memory of the request, which is for path.
+func (l *bodyLimits) readBoundedBody(input *bytes.Buffer, body *io.LimitedReader, reserved *reservation, path string) error {
+	body.N = largeBodyBytes
 	_, err := input.ReadFrom(body)
+	if err == nil && body.N == 0 {
+		reserved.recordPrefix(path, input.Bytes())
+		body.N = int64(l.maxBytes+1) - largeBodyBytes
+		_, err = input.ReadFrom(body)
+	}
 	if _, isRefusal := errors.AsType[*connect.Error](err); err != nil && !isRefusal {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read the request: %w", err))
 	} else if input.Len() > l.maxBytes {

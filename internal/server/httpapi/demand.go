@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
@@ -20,6 +21,10 @@ const typicalOperationBytes, maxBatchCost = 64, 256
 type demand struct {
 	work                       admission.Work
 	waitingBytes, runningBytes int
+	// replyBytes is the part of runningBytes for the reply, which the gate reserves. It also reserves inputBytes.
+	replyBytes, inputBytes int
+	// lease is where the call reserves runningBytes. It is nil if that does not limit the call.
+	lease *budget.Lease
 	// operationBytes is the part of runningBytes that is for the operations of a Batch, and 0 for other calls.
 	operationBytes int
 	// operationCount is the number of those operations, once the Batch has been decoded.
@@ -31,11 +36,14 @@ type demand struct {
 // getFlowKey tells the accounts and kinds of calls apart.
 func (d *demand) getFlowKey() uint32 { return d.work.Account + d.work.Lane }
 
-// assignFlow makes a Batch wait for its decoding in a flow of conn, unless the whole request has shown that it has one account.
-// Its operations then pass the gate in the flows of their own accounts.
+// assignFlow makes a Batch of several accounts wait for its decoding in a flow of conn. Its operations then pass the gate in the
+// flows of their own accounts. So do those of a batch that has shown only a prefix, which waits apart from its account's other calls.
 func (d *demand) assignFlow(conn *connection, isWholeRequest bool) {
 	if d.operationBytes > 0 && (d.hasSeveralAccounts || !isWholeRequest) {
-		d.work.Account, d.hasSeveralAccounts = uint32(maphash.Comparable(accountSeed, conn.serial)), true
+		if d.work.Account++; d.hasSeveralAccounts {
+			d.work.Account = uint32(maphash.Comparable(accountSeed, conn.serial))
+		}
+		d.hasSeveralAccounts = true
 		d.runningBytes, d.operationBytes = d.runningBytes-d.operationBytes, 0
 	}
 }
@@ -126,7 +134,7 @@ func (s *callShape) estimateDemand(message []byte, isJSON bool, heldBytes int) d
 	work.Cost = max(work.Cost, heldBytes/admission.BytesPerCost) // The queue bounds its memory by cost.
 	return demand{
 		work: work, waitingBytes: heldBytes, runningBytes: requestBytes + decodedInputFactor*len(message) + replyBytes + operationBytes,
-		operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts,
+		replyBytes: replyBytes, operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts,
 	}
 }
 

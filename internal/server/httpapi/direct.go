@@ -27,8 +27,8 @@ type DirectHandler struct {
 	// Headers are part of every response.
 	Headers []unary.Field
 
-	encodeRefusals           sync.Once
-	grpcRefusal, jsonRefusal unary.Response
+	encodeRefusals                           sync.Once
+	grpcRefusal, grpcWebRefusal, jsonRefusal unary.Response
 }
 
 // directMethod decodes a request, and calls the service with it.
@@ -96,7 +96,9 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	c := directCalls.Get().(*directCall)
 	c.reservation.lease, _ = conn.recordActivity()
 	c.reservation.conn = conn
-	c.reservation.ticket, _ = request.Ticket.(*ticket)
+	if c.reservation.ticket, _ = request.Ticket.(*ticket); c.reservation.ticket != nil {
+		c.reservation.takeSpareBytes(&c.reservation.ticket.reservedInputBytes)
+	}
 	defer c.finish(conn)
 	c.response.Headers = append(c.response.Headers, h.Headers...)
 	var result message
@@ -140,13 +142,13 @@ func estimateHeadBytes(request *unary.Request) int {
 // readMessage reserves the memory of request, and returns its encoded message, which aliases c.input.
 func (c *directCall) readMessage(conn *connection, request *unary.Request, format *protocol) (encoded []byte, err error) {
 	limits := getBodyLimits(request.Path)
-	c.reservation.isBatch = limits == batchLimits
+	c.reservation.largeRequest = largeRequest{isBatch: limits == batchLimits}
 	if err := c.reservation.reserve(estimateHeadBytes(request)); err != nil {
 		return nil, err
 	}
 	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
 	c.boundedBody.R = &c.body
-	if err := limits.readBoundedBody(&c.input, &c.boundedBody); err != nil {
+	if err := limits.readBoundedBody(&c.input, &c.boundedBody, &c.reservation, request.Path); err != nil {
 		return nil, err
 	}
 	if encoded = c.input.Bytes(); format.isGRPC {

@@ -27,6 +27,7 @@ type gate struct {
 	lease *budget.Lease
 	// A flow's calls on a connection wait while the client has not read maxUnreadBytes of its replies there.
 	maxUnreadBytes int
+	largeShares    largeShares
 	// activeCount counts the tickets in ticketActive.
 	activeCount atomic.Int32
 
@@ -64,6 +65,9 @@ type ticket struct {
 	// memory is held from the start to the end. These two are guarded by the gate's mutex.
 	memory     admission.Holding
 	hasStarted bool
+	// These are reserved in lease from the start, so that a call without memory waits in the queue instead of being refused.
+	// Whoever swaps one with 0 must release it.
+	reservedInputBytes, reservedReplyBytes atomic.Int32
 	// queueWait is 1 ns more than the longest in the backend's replies, and 0 before the first.
 	queueWait atomic.Int64
 	state     atomic.Int32
@@ -80,7 +84,9 @@ const (
 // tryOffer returns false if the call is refused. Otherwise it calls a method of call, now or later.
 func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *unary.Response) bool {
 	work, slowConn := d.work, conn
-	if conn.hasUnreadBytes(d.getFlowKey(), g.maxUnreadBytes) { // The account's other connections must not wait for this one.
+	// The account's other connections must not wait for this one.
+	if freeBytes, isUncontended := d.lease.TryReserveUncontended(0); !isUncontended && freeBytes < d.inputBytes+d.replyBytes ||
+		conn.hasUnreadBytes(d.getFlowKey(), g.maxUnreadBytes) {
 		work.Lane = admission.GetRangeLane(conn.serial, uint8(work.Lane))
 	} else {
 		slowConn = nil
@@ -117,11 +123,16 @@ func (g *gate) tryStart(t *ticket) admission.Verdict {
 	case isActive && g.activeCount.Load() >= maxActiveCount:
 		return admission.ResourceFull
 	case t.slowConn != nil && t.slowConn.hasUnreadBytes(t.getFlowKey(), g.maxUnreadBytes),
-		!g.limits.HasCredit(t.work) || !g.memory.TryAcquire(t.memory):
+		!g.limits.HasCredit(t.work) || !t.hasConnectionShare(t.memory) || !g.memory.TryAcquire(t.memory):
+		return admission.FlowBlocked
+	case t.inputBytes+t.replyBytes > 0 && !t.lease.TryReserve(t.inputBytes+t.replyBytes):
+		g.memory.Release(t.memory)
 		return admission.FlowBlocked
 	case isActive:
 		g.activeCount.Add(1)
 	}
+	t.reservedInputBytes.Store(int32(t.inputBytes))
+	t.reservedReplyBytes.Store(int32(t.replyBytes))
 	t.flow, t.hasStarted = g.limits.Spend(t.work), true
 	t.call.Start(t)
 	return admission.Started
@@ -200,6 +211,9 @@ func (t *ticket) release() {
 		g.activeCount.Add(-1)
 	}
 	g.memory.Release(t.memory)
+	if byteCount := t.reservedInputBytes.Swap(0) + t.reservedReplyBytes.Swap(0); byteCount > 0 {
+		t.lease.Release(int(byteCount))
+	}
 	if queueWait := time.Duration(t.queueWait.Load()); queueWait == 0 {
 		t.flow.Refund()
 	} else if g.limits.Settle(t.flow, queueWait-1, time.Since(g.origin)) {
@@ -216,14 +230,32 @@ func (g *gate) resumeQueue() {
 	}
 }
 
-// tryStall moves the memory of t to the share of destination. It fails if the caller has left.
+// tryStall moves the memory of t to the share of destination, except that for its reply, which is reserved when it arrives. It
+// fails if the caller has left.
 func (t *ticket) tryStall(destination uint32) bool {
 	if t == nil {
 		return true
 	}
 	t.gate.mutex.Lock()
 	defer t.gate.mutex.Unlock()
-	return t.state.Load() != ticketEnded && (t.memory.IsStalled || t.gate.memory.TryStall(&t.memory, destination, t.memory.Cost))
+	if t.state.Load() == ticketEnded || !t.memory.IsStalled && !t.tryStallHolding(&t.memory, destination, t.runningBytes-t.replyBytes) {
+		return false
+	}
+	t.lease.Release(int(t.reservedReplyBytes.Swap(0)))
+	return true
+}
+
+// tryStallHolding is FairBudget.TryStall for memory of t. It needs the gate's mutex.
+func (t *ticket) tryStallHolding(holding *admission.Holding, destination uint32, byteCount int) bool {
+	// The connection holds that memory already.
+	return t.hasConnectionShare(admission.Holding{Holder: holding.GetStalledHolder(destination)}) && t.gate.memory.TryStall(holding, destination, byteCount)
+}
+
+// hasConnectionShare reports whether holding leaves memory to the other accounts on the connection of t. That can have less
+// than the gate, because other connections and the native protocol use the same budget. It needs the gate's mutex.
+func (t *ticket) hasConnectionShare(holding admission.Holding) bool {
+	freeBytes, isUncontended := t.lease.TryReserveUncontended(0)
+	return isUncontended || t.gate.memory.HasShare(holding, freeBytes)
 }
 
 // recordGrant may be called on any goroutine, but not on two at once.

@@ -128,7 +128,7 @@ func TestCallersWithoutALimitAreServedAtTheCapacityAndRefusedOnArrival(t *testin
 
 func TestFloodIsRefusedBeforeTheBackendAndAQuietAccountPassesOnItsConnection(t *testing.T) {
 	const callCount = 600
-	for name, encoding := range map[string]connect.ClientOption{"grpc": connect.WithGRPC(), "json": connect.WithProtoJSON()} {
+	for name, encoding := range map[string]connect.ClientOption{"grpc": connect.WithGRPC(), "grpc-web": connect.WithGRPCWeb(), "json": connect.WithProtoJSON()} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			backend := withholdingBackend{answerRequest, make(chan func(), callCount)}

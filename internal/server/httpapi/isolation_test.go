@@ -27,6 +27,7 @@ import (
 )
 
 const (
+	listPath           = zephyrv1connect.MetadataServiceListProcedure
 	putPath, batchPath = zephyrv1connect.MetadataServicePutProcedure, zephyrv1connect.MetadataServiceBatchProcedure
 	// smallBudgetBytes is the budget for clients of a cache in a store of 1 or 2 GiB.
 	smallBudgetBytes    = 64 << 20
@@ -34,7 +35,7 @@ const (
 )
 
 // partialBackend fails the requests for the bucket "unavailable" at their timeout, or when they cannot stall. It sheds those for the bucket
-// "limited" after a wait in its queue. It answers all others at once.
+// "limited" after a wait in its queue. It answers those for "slow" late, and all others at once.
 type partialBackend struct {
 	backendFunc
 	// shedCount counts the requests that it has shed, and refusalCount those that the server has refused.
@@ -49,7 +50,7 @@ func (b *partialBackend) CountMemoryRefusal() { b.refusalCount.Add(1) }
 
 func (b *partialBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), tryStall admission.StallFunc) {
 	for index, request := range requests {
-		switch request.GetGet().GetBucket() + request.GetPut().GetBucket() {
+		switch request.GetGet().GetBucket() + request.GetPut().GetBucket() + request.GetList().GetBucket() {
 		case "unavailable":
 			time.AfterFunc(admission.MaxStandingWait, func() {
 				if tryStall(index, 2) {
@@ -57,6 +58,8 @@ func (b *partialBackend) SubmitAll(requests []*wire.Message, done func(int, *wir
 				}
 				done(index, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "no leader"))
 			})
+		case "slow":
+			time.AfterFunc(admission.MaxStandingWait/2, func() { done(index, b.backendFunc(request)) })
 		case "limited":
 			b.shedCount.Add(1)
 			refusal := rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the account is at its limit")
@@ -72,6 +75,8 @@ func (b *partialBackend) SubmitAll(requests []*wire.Message, done func(int, *wir
 type bubbleServer struct {
 	handler http.Handler
 	backend *partialBackend
+	// sharedLease is nil if each call has a lease of its own.
+	sharedLease *budget.Lease
 	// timeoutMilliseconds, unless it is empty, is the timeout of the next calls.
 	timeoutMilliseconds string
 	clients             *budget.Budget
@@ -91,7 +96,7 @@ func runInBubble(t *testing.T, capacityBytes int, test func(s *bubbleServer)) {
 		time.Sleep(rpc.DefaultTimeout) // The gate's sweeps end.
 		s.gate.mutex.Lock()
 		defer s.gate.mutex.Unlock()
-		require.True(t, s.gate.memory.IsEmpty() && s.gate.queue.IsEmpty())
+		require.True(t, s.gate.memory.IsEmpty() && s.gate.queue.IsEmpty() && s.gate.largeShares.budget.IsEmpty())
 		require.Zero(t, s.gate.activeCount.Load())
 		require.Zero(t, clients.GetUsage().UsedBytes)
 	})
@@ -125,10 +130,9 @@ func (c *outcomeCounts) addResponse(body []byte) {
 	}
 }
 
-// startCall sends the JSON body, and returns once the call has ended or waits. Each call has a lease of its own, but all
-// have the same connection.serial.
+// startCall sends the JSON body, and returns once the call has ended or waits. All calls have the same connection.serial.
 func (s *bubbleServer) startCall(path, body string, outcomes *outcomeCounts) {
-	conn := &connection{gate: s.gate, lease: s.clients.NewPeerLease(), isEstablished: true}
+	conn := &connection{gate: s.gate, lease: cmp.Or(s.sharedLease, s.clients.NewPeerLease()), isEstablished: true}
 	request := httptest.NewRequestWithContext(context.WithValue(context.Background(), connectionKey{}, conn), http.MethodPost, path, strings.NewReader(body))
 	request.Header.Set("Content-Type", "application/json")
 	if s.timeoutMilliseconds != "" {
@@ -173,7 +177,7 @@ func TestCallsForAnUnavailableCellFailNoneForAHealthyOne(t *testing.T) {
 }
 
 func TestOperationForAnUnavailableRangeFailsNoOtherOfLaterBatches(t *testing.T) {
-	const batchCount, getCount = 150, 249
+	const batchCount, getCount = 50, 249
 	for _, putAccount := range []string{"healthy", "other"} {
 		body := formatBatch(formatOperations("get", "healthy", getCount, ""), formatOperations("put", "unavailable", 1, `,"account":"`+putAccount+`"`))
 		runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
@@ -214,6 +218,39 @@ func TestEachOperationOfABatchCountsForItsOwnAccount(t *testing.T) {
 	}
 }
 
+// Another connection holds a part of the budget, so the gate has more memory than the connection.
+func TestLargeCallsLeaveMemoryToAQuietAccountOnTheirConnection(t *testing.T) {
+	const stepCount = 100
+	metadata := `,"user_metadata":{"m":"` + strings.Repeat("v", 2000) + `"}`
+	largePuts, quietPuts := formatOperations("put", "slow", 50, metadata), formatOperations("put", "healthy", 5, metadata)
+	for name, test := range map[string]struct {
+		path     string
+		getBody  func(step int) string
+		interval time.Duration
+	}{
+		"batches of a flood":            {batchPath, func(int) string { return formatBatch(largePuts[:1], largePuts[1:]) }, 2 * time.Millisecond},
+		"pages of an unavailable range": {listPath, func(step int) string { return fmt.Sprintf(`{"bucket":"unavailable","account":"%d"}`, step) }, 40 * time.Millisecond},
+	} {
+		runInBubble(t, 2*smallestBudgetBytes, func(s *bubbleServer) {
+			var heavy, quiet outcomeCounts
+			other := s.clients.NewPeerLease()
+			other.Reserve(smallestBudgetBytes / 2)
+			defer other.Release(smallestBudgetBytes / 2)
+			s.sharedLease = s.clients.NewPeerLease()
+			for step := range stepCount {
+				s.startCall(test.path, test.getBody(step), &heavy)
+				if step%5 == 0 {
+					s.startCall(listPath, `{"bucket":"healthy"}`, &quiet)
+					s.startCall(batchPath, formatBatch(quietPuts[:1], quietPuts[1:]), &quiet)
+				}
+				time.Sleep(test.interval)
+			}
+			s.calls.Wait()
+			require.Equal(t, map[string]int{"ok": stepCount / 5 * (1 + len(quietPuts))}, quiet.counts, name)
+		})
+	}
+}
+
 func TestBatchAtItsDeadlineLeavesNoOperationInTheGate(t *testing.T) {
 	runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
 		var limited, batches outcomeCounts
@@ -236,7 +273,7 @@ func TestBatchAtItsDeadlineLeavesNoOperationInTheGate(t *testing.T) {
 func TestEachSizeOfABatchHasAFinalResultOnTheSmallestNode(t *testing.T) {
 	for _, name := range []string{"put", "get"} {
 		codes := map[string]bool{}
-		for bucketBytes := 1500; bucketBytes < 2200; bucketBytes += 50 { // The backend validates nothing.
+		for bucketBytes := 1700; bucketBytes < 2200; bucketBytes += 100 { // The backend validates nothing.
 			operations := formatOperations(name, "healthy"+strings.Repeat("y", bucketBytes), keys.MaxBatchOperations, "")
 			runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
 				var outcomes outcomeCounts

@@ -52,7 +52,7 @@ func limitRequests(next http.Handler, probePaths []string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		conn := request.Context().Value(connectionKey{}).(*connection)
 		lease, refusal := conn.recordActivity()
-		reserved := &reservation{lease: lease, conn: conn, isBatch: getBodyLimits(request.URL.Path) == batchLimits}
+		reserved := &reservation{lease: lease, conn: conn, largeRequest: largeRequest{isBatch: getBodyLimits(request.URL.Path) == batchLimits}}
 		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
 		defer func() {
 			reserved.ticket.End()
@@ -111,8 +111,9 @@ type reservation struct {
 	// conn is nil if the request needs no ticket. ticket is set once it has one.
 	conn   *connection
 	ticket *ticket
-	// isBatch is set for the only call that can need more than the share of a connection on the smallest node.
-	isBatch bool
+	// spareBytes is the part of byteCount that the gate has reserved, and that the request has not asked for yet.
+	spareBytes int
+	largeRequest
 }
 
 // waitForAdmission passes the call at path through the gate, unless it has a ticket already.
@@ -120,13 +121,22 @@ func (r *reservation) waitForAdmission(path string, message []byte, isJSON bool)
 	if r == nil || r.conn == nil || r.ticket != nil || callShapes[path] == nil {
 		return nil
 	}
-	d := callShapes[path].estimateDemand(message, isJSON, len(message))
+	d := callShapes[path].estimateDemand(message, isJSON, decodedInputFactor*len(message))
 	d.assignFlow(r.conn, true)
-	d.waitingBytes = 0 // r has them.
+	if d.waitingBytes = 0; !r.isOversized { // r has them.
+		d.lease = r.lease
+	}
 	if r.ticket = r.conn.gate.waitForTicket(r.conn, d); r.ticket == nil {
 		return newOverloadError()
 	}
 	return nil
+}
+
+// takeSpareBytes moves reservedBytes, a reservation of the ticket of r, to r.
+func (r *reservation) takeSpareBytes(reservedBytes *atomic.Int32) {
+	byteCount := int(reservedBytes.Swap(0))
+	r.byteCount.Add(int64(byteCount))
+	r.spareBytes += byteCount
 }
 
 func (r *reservation) getTicket() *ticket {
@@ -146,7 +156,12 @@ func (r *reservation) tryGrow(byteCount int) bool {
 	if r == nil {
 		return true
 	}
-	isReserved := r.isBatch && r.lease.TryExtend(r.getBytes(), byteCount) || !r.isBatch && r.lease.TryReserve(byteCount)
+	if byteCount <= r.spareBytes {
+		r.spareBytes -= byteCount
+		return true
+	}
+	byteCount, r.spareBytes = byteCount-r.spareBytes, 0
+	isReserved := r.shares == nil && r.lease.TryReserve(byteCount) || r.shares != nil && r.tryReserveLarge(byteCount)
 	if isReserved {
 		r.byteCount.Add(int64(byteCount))
 	}
@@ -176,18 +191,24 @@ func (r *reservation) getBytes() int {
 func (r *reservation) grow(byteCount int) {
 	if r != nil {
 		r.lease.Reserve(byteCount)
-		r.byteCount.Add(int64(byteCount))
+		r.limitCountedBytes(max(0, int(r.byteCount.Add(int64(byteCount)))))
 	}
 }
 
 func (r *reservation) shrink(byteCount int) { r.grow(-byteCount) }
 
-func (r *reservation) resize(byteCount int) { r.grow(byteCount - int(r.byteCount.Load())) }
+func (r *reservation) resize(byteCount int) {
+	r.spareBytes = 0
+	r.grow(byteCount - int(r.byteCount.Load()))
+}
 
 // detach moves all bytes of r to a new reservation.
 func (r *reservation) detach() *reservation {
 	detached := &reservation{}
 	if r != nil {
+		if r.ticket != nil {
+			r.takeSpareBytes(&r.ticket.reservedReplyBytes)
+		}
 		detached.lease = r.lease
 		detached.byteCount.Store(r.byteCount.Swap(0))
 	}

@@ -73,13 +73,13 @@ func postJSON(t *testing.T, address, procedure, body string) (status int, conten
 func TestRequestBeyondTheBudgetIsRefused(t *testing.T) {
 	runWithEachHandler(t, func(t *testing.T, startLimitedServer startFunc) {
 		address, _ := startLimitedServer(budget.Config{CapacityBytes: 512 << 10, MaxConnectionCount: 10, StallTimeout: time.Hour})
-		for procedure, body := range map[string]string{
-			zephyrv1connect.MetadataServiceListProcedure: "{}",
-			zephyrv1connect.MetadataServicePutProcedure:  "{" + strings.Repeat(" ", 64<<10) + "}",
+		for procedure, test := range map[string]struct{ body, expected string }{
+			zephyrv1connect.MetadataServiceListProcedure: {"{}", overloadMessage}, // It has waited for the memory of its reply.
+			zephyrv1connect.MetadataServicePutProcedure:  {"{" + strings.Repeat(" ", 64<<10) + "}", memoryRefusalMessage},
 		} {
-			status, content := postJSON(t, address, procedure, body)
+			status, content := postJSON(t, address, procedure, test.body)
 			require.Equal(t, http.StatusTooManyRequests, status, content)
-			require.Contains(t, content, "share of the node's memory")
+			require.Contains(t, content, test.expected)
 		}
 		status, content := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, `{"max_keys":1}`)
 		require.Equal(t, http.StatusOK, status, content)

@@ -153,12 +153,15 @@ func (s service) List(
 func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
 	call, m := s.getCall(ctx), method.Find(request)
 	reservation, replyBytes := call.reservation, m.EstimateReplyBytes(request)
+	if m.Kind == method.KindPage {
+		replyBytes *= 2 // The backend holds the page that it has fetched, and a copy for this call.
+	}
+	ticket := reservation.getTicket()
+	if ticket != nil {
+		replyBytes = max(0, replyBytes-ticket.replyBytes)
+	}
 	if err := reservation.reserve(replyBytes); err != nil {
 		return nil, err
-	}
-	if m.Kind == method.KindPage {
-		reservation.grow(replyBytes) // The backend holds the page that it has fetched, and a copy for this call.
-		replyBytes *= 2
 	}
 	reply := call.submitAndWait(ctx, s.backend, request)
 	if reply == nil {
@@ -167,7 +170,9 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 		return nil, convertError(failure)
 	}
 	// Only a read may still be refused.
-	reservation.shrink(replyBytes)
+	if reservation.shrink(replyBytes); ticket != nil {
+		reservation.takeSpareBytes(&ticket.reservedReplyBytes)
+	}
 	if heldBytes := replyCopyCount * reply.SizeVT(); m.Kind == method.KindWrite {
 		reservation.grow(heldBytes)
 	} else if err := reservation.reserve(heldBytes); err != nil {

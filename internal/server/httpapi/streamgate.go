@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
@@ -11,9 +12,9 @@ import (
 
 // streamGate implements unary.Gate for one HTTP/2 connection.
 type streamGate struct {
-	conn                     *connection
-	grpcRefusal, jsonRefusal *unary.Response
-	held                     reservation
+	conn                                     *connection
+	grpcRefusal, grpcWebRefusal, jsonRefusal *unary.Response
+	held                                     reservation
 	// heldSince is the result of conn.beginWait while held is not empty.
 	heldSince time.Time
 }
@@ -25,11 +26,12 @@ func (h *DirectHandler) OpenGate(ctx context.Context) unary.Gate {
 		return nil
 	}
 	h.encodeRefusals.Do(func() {
-		h.grpcRefusal.Headers, h.jsonRefusal.Headers = slices.Clone(h.Headers), slices.Clone(h.Headers)
+		h.grpcRefusal.Headers, h.grpcWebRefusal.Headers, h.jsonRefusal.Headers = slices.Clone(h.Headers), slices.Clone(h.Headers), slices.Clone(h.Headers)
+		(&protocol{contentType: "application/grpc-web", isGRPC: true}).encodeResponse(&h.grpcWebRefusal, nil, newOverloadError())
 		(&protocol{contentType: "application/grpc", isGRPC: true}).encodeResponse(&h.grpcRefusal, nil, newOverloadError())
 		(&protocol{}).encodeResponse(&h.jsonRefusal, nil, newOverloadError())
 	})
-	g := &streamGate{conn: conn, grpcRefusal: &h.grpcRefusal, jsonRefusal: &h.jsonRefusal}
+	g := &streamGate{conn: conn, grpcRefusal: &h.grpcRefusal, grpcWebRefusal: &h.grpcWebRefusal, jsonRefusal: &h.jsonRefusal}
 	g.held.lease, _ = conn.recordActivity()
 	return g
 }
@@ -57,18 +59,28 @@ func (g *streamGate) Offer(request *unary.Request, body []byte, heldBytes int, c
 	if index := slices.IndexFunc(request.Headers, func(field unary.Field) bool { return field.Name == "content-type" }); index >= 0 {
 		contentType = request.Headers[index].Value
 	}
-	refusal := g.jsonRefusal
+	refusal, offeredBytes, declaredBytes := g.jsonRefusal, len(body), request.ContentLength
 	if strings.HasPrefix(contentType, "application/grpc") {
+		if len(body) >= grpcPrefixBytes {
+			declaredBytes = grpcPrefixBytes + int64(binary.BigEndian.Uint32(body[1:]))
+		}
 		if len(body) < grpcPrefixBytes || body[0] != 0 {
 			body = nil // A compressed call passes the gate again.
 		} else {
 			body = body[grpcPrefixBytes:]
 		}
-		if !strings.HasPrefix(contentType, "application/grpc-web") {
-			refusal = g.grpcRefusal
+		if refusal = g.grpcRefusal; strings.HasPrefix(contentType, "application/grpc-web") {
+			refusal = g.grpcWebRefusal
 		}
 	}
+	if !request.IsBodyOffered {
+		if request.WaitingBodyBytes = unary.MaxUnreadBodyBytes; declaredBytes >= 0 {
+			request.WaitingBodyBytes = int(min(declaredBytes, unary.MaxUnreadBodyBytes))
+		}
+		heldBytes += max(0, request.WaitingBodyBytes-offeredBytes)
+	}
 	d := callShapes[request.Path].estimateDemand(body, strings.Contains(contentType, "json"), heldBytes)
+	d.lease, d.inputBytes = g.held.lease, d.runningBytes-d.replyBytes-d.operationBytes
 	if d.assignFlow(g.conn, request.IsBodyOffered && body != nil); !g.conn.gate.tryOffer(g.conn, d, call, refusal) {
 		g.conn.input.recordRefusal()
 		return refusal
