@@ -8,6 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -45,9 +46,9 @@ type lagThrottle struct {
 	// recentRate is the sum of that of all accounts, and peakRate its maximum since a voter began to lag.
 	recentRate, peakRate float64
 
-	// lagBytes sums the arguments of recordLag by store, until the next tick.
-	lagBytes map[uint32]int
-	// laggingStoreIDs has the stores that lacked over half of the window at a tick. They stay until retentionEndsAt,
+	// lags sums the arguments of recordLag by store, until the next tick.
+	lags map[uint32]replica.Lag
+	// laggingStoreIDs has the stores that lacked over half of the window in committed entries at a tick. They stay until retentionEndsAt,
 	// which is recentRateTime after writes were last blocked. A flood's backlog would otherwise be admitted at once.
 	laggingStoreIDs []uint32
 	retentionEndsAt time.Duration
@@ -69,7 +70,7 @@ func newLagThrottle(maxLogMemoryBytes int) *lagThrottle {
 	return &lagThrottle{
 		maxWindowBytes: float64(maxLogMemoryBytes / lagMemoryDivisor),
 		quietRate:      min(max(float64(maxLogMemoryBytes)/quietFillTime.Seconds(), minQuietRate), maxQuietRate),
-		accounts:       map[uint32]*accountRate{}, lagBytes: map[uint32]int{},
+		accounts:       map[uint32]*accountRate{}, lags: map[uint32]replica.Lag{},
 	}
 }
 
@@ -86,20 +87,23 @@ func (t *lagThrottle) recordSamples(accounts []uint32) {
 }
 
 // recordLag takes the results of replica.Leader.VisitLags, once between two ticks.
-func (t *lagThrottle) recordLag(storeID uint32, byteCount int) { t.lagBytes[storeID] += byteCount }
+func (t *lagThrottle) recordLag(storeID uint32, lag replica.Lag) {
+	sum := t.lags[storeID]
+	t.lags[storeID] = replica.Lag{CommittedBytes: sum.CommittedBytes + lag.CommittedBytes, UncommittedBytes: sum.UncommittedBytes + lag.UncommittedBytes}
+}
 
 func (t *lagThrottle) tick(now time.Duration) {
 	windowBytes := int(max(min(t.recentRate*targetLag.Seconds(), t.maxWindowBytes), minLagWindowBytes))
 	if t.creditBytes = windowBytes; now >= t.retentionEndsAt {
 		t.laggingStoreIDs = t.laggingStoreIDs[:0]
 	}
-	for storeID, byteCount := range t.lagBytes {
-		t.creditBytes = min(t.creditBytes, windowBytes-byteCount)
-		if byteCount > windowBytes/2 && !slices.Contains(t.laggingStoreIDs, storeID) {
+	for storeID, lag := range t.lags {
+		t.creditBytes = min(t.creditBytes, windowBytes-lag.CommittedBytes-lag.UncommittedBytes)
+		if lag.CommittedBytes > windowBytes/2 && !slices.Contains(t.laggingStoreIDs, storeID) {
 			t.laggingStoreIDs = append(t.laggingStoreIDs, storeID)
 		}
 	}
-	clear(t.lagBytes)
+	clear(t.lags)
 	isLagging := len(t.laggingStoreIDs) > 0
 	if t.peakRate = max(t.peakRate, t.recentRate); !isLagging {
 		t.peakRate = t.recentRate

@@ -19,7 +19,7 @@
 
 These were rejected by reasoning, and not built. The allowance is instead twice the account's steady rate, which every store samples from the entries that it applies, as a follower too. The lag is summed over a store's ranges, so splits give a flood no more.
 
-A first version stopped throttling whenever the lag fell below half of the window. The backlog in the queue then passed within one tick, and pushed the follower out of the log again. So the throttle stays for a second after it has last blocked a write.
+A first version stopped throttling whenever the lag fell below half of the window. The backlog in the queue then passed within one tick, and pushed the follower out of the log again. So the throttle stays for a second after it has last blocked a write. A second one overshot its window by the entries that were on their way to the quorum, so those count against it too.
 
 **Result.** In the same test on real processes, the follower installs no snapshot, and no put of the quiet account fails, also after the kill.
 

@@ -56,9 +56,14 @@ func (l *Leader) AppendLaggingStoreIDs(storeIDs []uint32) []uint32 {
 	return storeIDs
 }
 
-// VisitLags passes visit the store of each running voter that lacks committed entries, and their size. That is
-// math.MaxInt32 if the voter needs a snapshot.
-func (l *Leader) VisitLags(visit func(storeID uint32, byteCount int)) {
+// Lag is the size of the entries that a voter lacks.
+type Lag struct {
+	// CommittedBytes is math.MaxInt32 if the voter needs a snapshot.
+	CommittedBytes, UncommittedBytes int
+}
+
+// VisitLags passes visit the store and the lag of each running voter that lacks committed entries.
+func (l *Leader) VisitLags(visit func(storeID uint32, lag Lag)) {
 	r := l.replica
 	if r.raft.GetReplicatedIndex() >= r.log.Commit {
 		return
@@ -68,9 +73,9 @@ func (l *Leader) VisitLags(visit func(storeID uint32, byteCount int)) {
 		case index >= r.log.Commit || !l.isVotingFollower(member) || !r.isLive(member):
 		case index == 0 && l.lag.dueIndex == 0: // Its first response in this term may be on its way.
 		case index < r.log.GetBase().Index():
-			visit(member.Store.Id, math.MaxInt32)
+			visit(member.Store.Id, Lag{CommittedBytes: math.MaxInt32})
 		default:
-			visit(member.Store.Id, r.log.CountCommittedBytes(index))
+			visit(member.Store.Id, Lag{r.log.CountCommittedBytes(index), r.log.CountBytes() - r.log.CountCommittedBytes(0)})
 		}
 	}
 }
