@@ -4,19 +4,26 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// maxUntrackedSpanCount is about the number of base files of a store with a few terabytes.
-const maxUntrackedSpanCount = 1 << 15
+const (
+	// maxUntrackedBytes has room for about the base files of a store with a few terabytes.
+	maxUntrackedBytes = 8 << 20
+	// untrackedSpanBytes is the memory of an untrackedSpan without its keys.
+	untrackedSpanBytes = 64
+)
 
 // untrackedSpanSet has the spans with changes that neither the memtables nor the delta show. A merge into the base
 // drops deletions and mixes new records with all old ones. A deleted span and an ingestion leave no record per key.
 type untrackedSpanSet struct {
 	mutex sync.Mutex
-	spans []untrackedSpan
+	// spans is in key order, without overlaps. byteCount is their memory.
+	spans     []untrackedSpan
+	byteCount int
 	// minSequence is the highest sequence of the spans that the set has dropped.
 	minSequence uint64
 }
@@ -27,25 +34,67 @@ type untrackedSpan struct {
 	sequence uint64
 }
 
+func countUntrackedBytes(spans []untrackedSpan) (byteCount int) {
+	for _, span := range spans {
+		byteCount += untrackedSpanBytes + len(span.Start) + len(span.End)
+	}
+	return byteCount
+}
+
+// findOverlap returns the indexes [first, last) of the spans that overlap span.
+func (s *untrackedSpanSet) findOverlap(span storage.Span) (first, last int) {
+	first = sort.Search(len(s.spans), func(index int) bool { return bytes.Compare(s.spans[index].End, span.Start) > 0 })
+	return first, sort.Search(len(s.spans), func(index int) bool { return bytes.Compare(s.spans[index].Start, span.End) >= 0 })
+}
+
+// add raises the sequence of the keys of span.
 func (s *untrackedSpanSet) add(span storage.Span, sequence uint64) {
+	if span.IsEmpty() {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.spans = slices.DeleteFunc(s.spans, func(other untrackedSpan) bool {
-		return other.sequence <= sequence && bytes.Compare(span.Start, other.Start) <= 0 && bytes.Compare(other.End, span.End) <= 0
-	})
-	if s.spans = append(s.spans, untrackedSpan{cloneSpan(span), sequence}); len(s.spans) > maxUntrackedSpanCount {
-		slices.SortFunc(s.spans, func(a, b untrackedSpan) int { return cmp.Compare(a.sequence, b.sequence) })
-		droppedCount := len(s.spans) / 4
-		s.minSequence = max(s.minSequence, s.spans[droppedCount-1].sequence)
-		s.spans = slices.Delete(s.spans, 0, droppedCount)
+	span = cloneSpan(span)
+	first, last := s.findOverlap(span)
+	var replacements []untrackedSpan
+	appendPart := func(start, end []byte, sequence uint64) {
+		if part := (storage.Span{Start: start, End: end}); !part.IsEmpty() {
+			replacements = append(replacements, untrackedSpan{part, sequence})
+		}
 	}
+	overlaps, nextKey := s.spans[first:last], span.Start
+	if len(overlaps) > 0 && overlaps[0].sequence <= sequence {
+		appendPart(overlaps[0].Start, span.Start, overlaps[0].sequence)
+	}
+	for _, other := range overlaps {
+		if other.sequence > sequence {
+			appendPart(nextKey, other.Start, sequence)
+			replacements, nextKey = append(replacements, other), other.End
+		}
+	}
+	if appendPart(nextKey, span.End, sequence); len(overlaps) > 0 && s.spans[last-1].sequence <= sequence {
+		appendPart(span.End, s.spans[last-1].End, s.spans[last-1].sequence)
+	}
+	s.byteCount += countUntrackedBytes(replacements) - countUntrackedBytes(overlaps)
+	for s.spans = slices.Replace(s.spans, first, last, replacements...); s.byteCount > maxUntrackedBytes; {
+		s.dropOldestSpans()
+	}
+}
+
+// dropOldestSpans drops at least a quarter of the spans.
+func (s *untrackedSpanSet) dropOldestSpans() {
+	bySequence := slices.SortedFunc(slices.Values(s.spans), func(a, b untrackedSpan) int { return cmp.Compare(a.sequence, b.sequence) })
+	s.minSequence = max(s.minSequence, bySequence[len(bySequence)/4].sequence)
+	s.spans = slices.DeleteFunc(s.spans, func(span untrackedSpan) bool { return span.sequence <= s.minSequence })
+	s.byteCount = countUntrackedBytes(s.spans)
 }
 
 // hasChangeAfter reports whether span may have an untracked change with a higher sequence.
 func (s *untrackedSpanSet) hasChangeAfter(span storage.Span, sequence uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.minSequence > sequence || slices.ContainsFunc(s.spans, func(other untrackedSpan) bool { return other.sequence > sequence && other.Overlaps(span) })
+	first, last := s.findOverlap(span)
+	return s.minSequence > sequence || slices.ContainsFunc(s.spans[first:max(first, last)], func(other untrackedSpan) bool { return other.sequence > sequence })
 }
 
 // isTransient reports whether span lies within a transient zone. Spans are deleted there every second, so no changes are tracked.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -154,15 +156,45 @@ func TestChangesExcludeOlderRecords(t *testing.T) {
 }
 
 func TestDroppedUntrackedSpansCountForAllKeys(t *testing.T) {
+	const keyBytes, spanCount = 1000, maxUntrackedBytes / 1000
 	var set untrackedSpanSet
 	getSpan := func(index int) storage.Span {
-		return storage.Span{Start: formatChangeKey(index), End: formatChangeKey(index + 1)}
+		return storage.Span{Start: fmt.Appendf(nil, "%0*d", keyBytes, index), End: fmt.Appendf(nil, "%0*d", keyBytes, index+1)}
 	}
-	for index := range maxUntrackedSpanCount {
-		set.spans = append(set.spans, untrackedSpan{getSpan(index), uint64(index + 1)})
+	for index := range spanCount {
+		set.add(getSpan(index), uint64(index+1))
 	}
-	set.add(getSpan(maxUntrackedSpanCount), maxUntrackedSpanCount+1)
-	require.Less(t, len(set.spans), maxUntrackedSpanCount)
+	require.LessOrEqual(t, countUntrackedBytes(set.spans), maxUntrackedBytes)
 	require.True(t, set.hasChangeAfter(getSpan(0), 0))
-	require.False(t, set.hasChangeAfter(getSpan(0), maxUntrackedSpanCount/2))
+	require.False(t, set.hasChangeAfter(getSpan(0), spanCount*3/4))
+}
+
+func TestUntrackedSpansKeepTheHighestSequenceOfEachKey(t *testing.T) {
+	const keyCount, maxSequence = 12, 6
+	rapid.Check(t, func(t *rapid.T) {
+		var set untrackedSpanSet
+		var sequences [keyCount]uint64
+		drawIndexes := func() (start, end int, span storage.Span) {
+			start = rapid.IntRange(0, keyCount).Draw(t, "start")
+			end = rapid.IntRange(start, keyCount).Draw(t, "end")
+			return start, end, storage.Span{Start: formatChangeKey(start), End: formatChangeKey(end)}
+		}
+		for range rapid.IntRange(1, 20).Draw(t, "count") {
+			start, end, span := drawIndexes()
+			sequence := rapid.Uint64Range(1, maxSequence).Draw(t, "sequence")
+			set.add(span, sequence)
+			for index := start; index < end; index++ {
+				sequences[index] = max(sequences[index], sequence)
+			}
+			require.Equal(t, countUntrackedBytes(set.spans), set.byteCount)
+			for index, expected := range sequences {
+				key := storage.Span{Start: formatChangeKey(index), End: formatChangeKey(index + 1)}
+				require.False(t, set.hasChangeAfter(key, expected))
+				require.Equal(t, expected > 0, set.hasChangeAfter(key, max(expected, 1)-1))
+			}
+			if start, end, span = drawIndexes(); start < end {
+				require.Equal(t, slices.Max(sequences[start:end]) > sequence, set.hasChangeAfter(span, sequence))
+			}
+		}
+	})
 }

@@ -26,6 +26,9 @@ const (
 	// tree has few files.
 	targetFileCount = 256
 	maxFileBytes    = 128 << 20
+	// A region with more base extents is merged whatever its debt. Each snapshot of a small range adds some, and
+	// every change of the tree takes time in their total number.
+	maxRegionExtentCount = 16
 )
 
 // mergeJob replaces the records that runs have in span by their newest versions, in the oldest of
@@ -50,6 +53,8 @@ type region struct {
 	// that belong to no extent any more.
 	deltaBytes, debtBytes int64
 	isDamaged             bool
+	// baseExtentCount is 0 in a transient zone, whose files are about to expire.
+	baseExtentCount int
 }
 
 func (r region) getDebtShare() float64 { return float64(r.debtBytes) / float64(r.baseBytes+1) }
@@ -148,7 +153,11 @@ func listRegions(t tree, zones storage.Zones, fileBytes int64, getSize sizeFunc)
 		if index+1 < len(starts) {
 			span.End = storage.GetMinKey(span.End, starts[index+1])
 		}
-		regions = append(regions, measureRegion(t, span, starts, cutFilesByFile, getSize))
+		r := measureRegion(t, span, starts, cutFilesByFile, getSize)
+		if !zones.GetZone(start).IsTransient {
+			r.baseExtentCount = len(t.getRun(baseID).selectExtents(span))
+		}
+		regions = append(regions, r)
 	}
 	for _, f := range cutFiles {
 		if !f.isMostlyDead() {
@@ -219,7 +228,7 @@ type basePlan struct {
 }
 
 // planBaseMerges selects the regions with the highest share of debt until the debt of the others is
-// within its limit, and all that are cheap to merge. Merging when the total exceeds a
+// within its limit, and all that are cheap to merge or have too many extents. Merging when the total exceeds a
 // limit, and not when a region does, keeps the work even: under uniform writes all regions would
 // reach their limits together.
 func planBaseMerges(regions []region, fileBytes int64, l limits, env environment, filters filterBudget) (plan basePlan) {
@@ -237,7 +246,7 @@ func planBaseMerges(regions []region, fileBytes int64, l limits, env environment
 		excessBytes = max(excessBytes, plan.debtBytes-getAllowedBytes(idleDebtShare))
 	}
 	for _, r := range regions {
-		if excessBytes > 0 && r.debtBytes > 0 || r.getDebtShare() >= cheapDebtShare && r.debtBytes >= fileBytes/8 {
+		if excessBytes > 0 && r.debtBytes > 0 || r.getDebtShare() >= cheapDebtShare && r.debtBytes >= fileBytes/8 || r.baseExtentCount > maxRegionExtentCount {
 			plan.regions, excessBytes = append(plan.regions, r), excessBytes-r.debtBytes
 		}
 	}
