@@ -63,6 +63,9 @@ func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
 
 // completeParts sorts the parts, and sets their counts and the format version.
 func (j *Job) completeParts(ctx context.Context) error {
+	if err := j.removeDamagedKeptParts(ctx); err != nil {
+		return err
+	}
 	slices.SortFunc(j.manifest.Parts, compareParts)
 	for _, part := range j.narrowedParts {
 		if err := updateRecordCounts(ctx, j.files, part); err != nil {

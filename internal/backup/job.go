@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -55,6 +54,8 @@ type Job struct {
 	manifest *zephyrv1.BackupManifest
 	// narrowedParts are the parts of manifest that still have the record counts of a wider previous part.
 	narrowedParts []*zephyrv1.BackupPart
+	// keptParts has, for each previous part, the parts of manifest that Skip has made of it.
+	keptParts map[*zephyrv1.BackupPart][]*zephyrv1.BackupPart
 	// isOnline is set if the source changes between two requests.
 	isOnline bool
 	// savedCount is the number of the manifest's parts that TakeProgress has returned.
@@ -77,6 +78,8 @@ type jobPlan struct {
 	progress []progressFile
 	// followsUnknownCluster is set if the previous backup has no cluster ID.
 	followsUnknownCluster bool
+	// trustsExports is set by TrustExports.
+	trustsExports bool
 }
 
 // NewJob is OpenJob for a job without segments.
@@ -120,27 +123,6 @@ func OpenJob(ctx context.Context, files repository.Repository, location *zephyrv
 	j.previousManifest = previous
 	j.dataFiles, err = listDataFiles(ctx, files)
 	return j, err
-}
-
-// removeDamagedParts verifies the previous parts, which a partial job may keep without an export.
-func (j *Job) removeDamagedParts(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MaxConcurrentReads)
-	for index, part := range j.previous {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			err := VerifyPart(ctx, j.files, part)
-			if errors.Is(err, errChecksumMismatch) {
-				j.previous[index], err = nil, nil
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	j.previous = slices.DeleteFunc(j.previous, func(part *zephyrv1.BackupPart) bool { return part == nil })
-	return err
 }
 
 // Plan returns requests that tile the job's bounds, in key order. None crosses one of boundaries, which
@@ -272,6 +254,7 @@ func (j *Job) Skip(request *zephyrv1.ExportPartRequest, cause UnavailableError) 
 	for _, previous := range j.selectPrevious(skipped) {
 		part := NarrowPart(previous, skipped)
 		j.manifest.Parts = append(j.manifest.Parts, part)
+		j.recordKeptPart(previous, part)
 		if !bytes.Equal(part.StartBound, previous.StartBound) || !bytes.Equal(part.EndBound, previous.EndBound) {
 			j.narrowedParts = append(j.narrowedParts, part)
 		}

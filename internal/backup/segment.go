@@ -171,7 +171,7 @@ func (j *Job) loadPrevious(ctx context.Context) error {
 	}
 	j.previous = slices.DeleteFunc(j.previous, j.dataFiles.lacksFiles)
 	if j.mode == Partial {
-		return j.removeDamagedParts(ctx)
+		return j.removeDamagedPreviousParts(ctx)
 	}
 	return j.loadProgress(ctx)
 }

@@ -72,6 +72,9 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 		if err = job.CheckPreviousCluster(); err == nil {
 			err = job.Resume(ctx, true)
 		}
+		if err == nil && job.KeepsPreviousParts() && cluster.verifiesReusedFiles(ctx) {
+			job.TrustExports()
+		}
 	} else if disks, hasClusterID := source.(interface{ GetClusterID() uint64 }); hasClusterID {
 		err = job.SetClusterID(disks.GetClusterID()) // They may supply no part.
 	}

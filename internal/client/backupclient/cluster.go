@@ -137,6 +137,14 @@ func coversSpan(ranges []*zephyrv1.RangeStatus, span storage.Span) bool {
 	return bytes.Compare(coveredEnd, span.End) >= 0
 }
 
+// verifiesReusedFiles reports whether every store is known to do that. Those of version 5 and earlier do not.
+func (c Cluster) verifiesReusedFiles(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	status, err := c.Admin.GetUpgradeStatus(ctx, connect.NewRequest(&zephyrv1.GetUpgradeStatusRequest{}))
+	return err == nil && status.Msg.ClusterVersion >= uint32(clusterversion.V6)
+}
+
 // ExportPart implements Source.
 func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
 	if c.SkipsOutages && listed == nil {
