@@ -52,7 +52,7 @@ func limitRequests(next http.Handler, probePaths []string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		conn := request.Context().Value(connectionKey{}).(*connection)
 		lease, refusal := conn.recordActivity()
-		reserved := &reservation{lease: lease, conn: conn, largeRequest: largeRequest{isBatch: getBodyLimits(request.URL.Path) == batchLimits}}
+		reserved := &reservation{lease: lease, conn: conn, sharesConnection: request.ProtoMajor == 2, largeRequest: largeRequest{isBatch: getBodyLimits(request.URL.Path) == batchLimits}}
 		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
 		defer func() {
 			reserved.ticket.End()
@@ -111,6 +111,8 @@ type reservation struct {
 	// conn is nil if the request needs no ticket. ticket is set once it has one.
 	conn   *connection
 	ticket *ticket
+	// sharesConnection is set for a call over HTTP/2 that the DirectHandler does not serve.
+	sharesConnection bool
 	// spareBytes is the part of byteCount that the gate has reserved, and that the request has not asked for yet.
 	spareBytes int
 	largeRequest
@@ -121,7 +123,11 @@ func (r *reservation) waitForAdmission(path string, message []byte, isJSON bool)
 	if r == nil || r.conn == nil || r.ticket != nil || callShapes[path] == nil {
 		return nil
 	}
-	d := callShapes[path].estimateDemand(message, isJSON, decodedInputFactor*len(message))
+	heldBytes := decodedInputFactor * len(message)
+	if r.sharesConnection { // The waiting calls of one account could otherwise take all memory of the connection.
+		heldBytes = r.getBytes()
+	}
+	d := callShapes[path].estimateDemand(message, isJSON, heldBytes)
 	d.assignFlow(r.conn, true)
 	if d.waitingBytes = 0; !r.isOversized { // r has them.
 		d.lease = r.lease
