@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	batchMemoryRefusal   = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, memoryRefusalMessage)
-	batchOverloadRefusal = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, overloadMessage)
+	memoryRefusal   = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, memoryRefusalMessage)
+	overloadRefusal = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, overloadMessage)
 )
 
 // batch is the state of one call of Batch. The backend's loops only copy the replies, and the call's goroutine encodes them.
@@ -56,7 +56,7 @@ type batchOutcome struct {
 func (b *batch) runOperations(ctx context.Context, timeout time.Duration) {
 	b.outcomes, b.progress = make([]batchOutcome, len(b.operations)), make(chan struct{}, 1)
 	ticket := b.reservation.getTicket()
-	if ticket != nil {
+	if ticket != nil && len(b.operations) > maxBatchCost { // The gate counts no more operations.
 		b.reservation.setHolder(ticket.work)
 	}
 	ticket.pause()
@@ -106,7 +106,7 @@ func (b *batch) takePart(part *batchPart) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, index := range part.indexes {
-		b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchOverloadRefusal}
+		b.outcomes[index] = batchOutcome{hasEnded: true, reply: overloadRefusal}
 	}
 }
 
@@ -126,7 +126,7 @@ func (b *batch) submitReadyOperations(timeout time.Duration) {
 			if b.runningCount > 0 {
 				break
 			}
-			b.outcomes[index] = batchOutcome{hasEnded: true, reply: batchMemoryRefusal}
+			b.outcomes[index] = batchOutcome{hasEnded: true, reply: memoryRefusal}
 			b.reservation.countMemoryRefusal()
 			b.admission.getPart(index).endedCount++
 			continue

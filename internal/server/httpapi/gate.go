@@ -230,34 +230,6 @@ func (g *gate) resumeQueue() {
 	}
 }
 
-// tryStall moves the memory of t to the share of destination, except that for its reply, which is reserved when it arrives. It
-// fails if the caller has left.
-func (t *ticket) tryStall(destination uint32) bool {
-	if t == nil {
-		return true
-	}
-	t.gate.mutex.Lock()
-	defer t.gate.mutex.Unlock()
-	if t.state.Load() == ticketEnded || !t.memory.IsStalled && !t.tryStallHolding(&t.memory, destination, t.runningBytes-t.replyBytes) {
-		return false
-	}
-	t.lease.Release(int(t.reservedReplyBytes.Swap(0)))
-	return true
-}
-
-// tryStallHolding is FairBudget.TryStall for memory of t. It needs the gate's mutex.
-func (t *ticket) tryStallHolding(holding *admission.Holding, destination uint32, byteCount int) bool {
-	// The connection holds that memory already.
-	return t.hasConnectionShare(admission.Holding{Holder: holding.GetStalledHolder(destination)}) && t.gate.memory.TryStall(holding, destination, byteCount)
-}
-
-// hasConnectionShare reports whether holding leaves memory to the other accounts on the connection of t. That can have less
-// than the gate, because other connections and the native protocol use the same budget. It needs the gate's mutex.
-func (t *ticket) hasConnectionShare(holding admission.Holding) bool {
-	freeBytes, isUncontended := t.lease.TryReserveUncontended(0)
-	return isUncontended || t.gate.memory.HasShare(holding, freeBytes)
-}
-
 // recordGrant may be called on any goroutine, but not on two at once.
 func (t *ticket) recordGrant(reply *wire.Message) {
 	if t != nil {

@@ -40,6 +40,13 @@ func (r *refusalReporter) reportRefusal(d *demand) {
 	}
 }
 
+// reportMemoryRefusal needs no mutex.
+func (r *refusalReporter) reportMemoryRefusal() {
+	if r.counter != nil {
+		r.counter.CountMemoryRefusal()
+	}
+}
+
 func hashAccount(account []byte) uint32 { return uint32(maphash.Bytes(accountSeed, account)) }
 
 // hashAccountName is hashAccount for the fields of a decoded request.

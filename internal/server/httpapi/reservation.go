@@ -41,8 +41,8 @@ func (r *reservation) refuseForMemory() *connect.Error {
 }
 
 func (r *reservation) countMemoryRefusal() {
-	if r.conn != nil && r.conn.gate.refusals.counter != nil {
-		r.conn.gate.refusals.counter.CountMemoryRefusal()
+	if r.conn != nil {
+		r.conn.gate.refusals.reportMemoryRefusal()
 	}
 }
 

@@ -57,6 +57,10 @@ func newReplyReceiver() *replyReceiver {
 	r := &replyReceiver{replies: make(chan *wire.Message, 1)}
 	r.deliver = func(_ int, reply *wire.Message) {
 		r.ticket.recordGrant(reply)
+		if !r.ticket.reserveLateReply(reply) {
+			r.ticket.gate.refusals.reportMemoryRefusal()
+			reply = memoryRefusal
+		}
 		r.ticket.resume()
 		r.replies <- reply.CloneVT()
 	}
