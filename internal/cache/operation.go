@@ -95,7 +95,7 @@ func (o *operation) getStoreWork() admission.Work {
 func (o *operation) poll(now time.Duration) {
 	age, lacksLeader := now-o.arrivedAt, o.isWaitingForLeader && o.isRetryDue
 	o.stageTimes.addSample(o.getWaitStage(), age)
-	isOverdue, isLate := !o.checkBacklogProgress(now) && age >= maxAge, age >= stallAge || lacksLeader
+	isOverdue, isLate := !o.checkBacklogProgress(now) && age >= maxAge, age >= o.getStallAge() || lacksLeader
 	isRangeSilent := o.checkSilence(now, isLate)
 	holdsOthersBack := o.stage == stageRunning && (isLate || isRangeSilent) && !o.worker.admitter.tryStall(o)
 	switch {

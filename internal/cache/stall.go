@@ -6,11 +6,20 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 // A range is silent once it has answered no operation of a kind for minSilence after one was late. Further operations then
 // stall at their first poll. Otherwise those of the last stallAge could fill the share of their account.
 const minSilence = 100 * time.Millisecond
+
+// getStallAge returns the age at which o is late. A forwarded page does not learn that its range is silent, and holds much.
+func (o *operation) getStallAge() time.Duration {
+	if o.isForwarded && o.method.Kind == method.KindPage {
+		return admission.PageStallAge
+	}
+	return stallAge
+}
 
 // checkSilence reports whether the range of o is silent. The caches of another cell judge their ranges themselves.
 func (o *operation) checkSilence(now time.Duration, isLate bool) bool {

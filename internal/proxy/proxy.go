@@ -8,7 +8,6 @@ package proxy
 import (
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -33,8 +32,6 @@ const (
 	cpusPerLoop, maxDefaultLoopCount = 2, 4
 	// A loop with crowdedCallCount calls in progress reaches its capacity even if each takes a millisecond longer.
 	crowdedCallCount = 64
-	// The HTTP server holds the memory of a full page until its call stalls, and a first attempt may take a second.
-	pageStallAge = 100 * time.Millisecond
 
 	cutOffMessage = "the proxy has no connection to any cache"
 )
@@ -174,7 +171,7 @@ func (p *Proxy) startCall(index int, m *method.Method, request *wire.Message, is
 	}
 	operation := member.Call(m, request, rpc.GetTimeout(request), finishCall)
 	if operation.TryStall = tryStall; !isNative && tryStall != nil && m.Kind == method.KindPage {
-		p.loops[index].After(pageStallAge, func() {
+		p.loops[index].After(admission.PageStallAge, func() {
 			if !hasEnded {
 				tryStall(operation.GetCell()) // Without a share, the page keeps running.
 			}

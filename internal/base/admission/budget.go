@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/zephyrline/zephyr/internal/base/intmap"
+import (
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/intmap"
+)
 
 // The shares of a contended budget, as multiples or fractions of its free capacity.
 const (
@@ -11,6 +15,9 @@ const (
 	// Once all stalled work has stalledFactor, the divisors bound that of one destination, and that of one account there.
 	stalledFactor, destinationDivisor, stalledAccountDivisor = 2, 2, 4
 )
+
+// PageStallAge is when a page stalls if nothing else tells whether its range answers. Until then it holds the memory of a full page.
+const PageStallAge = 100 * time.Millisecond
 
 // Holder names the share of a FairBudget that work counts against.
 type Holder struct {

@@ -27,7 +27,10 @@ type gate struct {
 	lease *budget.Lease
 	// A flow's calls on a connection wait while the client has not read maxUnreadBytes of its replies there.
 	maxUnreadBytes int
-	largeShares    largeShares
+	// No call starts with the last marginBytes of a connection's free shares. They are for the requests that are read before
+	// they reach the gate, and that would be refused instead of waiting.
+	marginBytes int
+	largeShares largeShares
 	// activeCount counts the tickets in ticketActive.
 	activeCount atomic.Int32
 
@@ -45,6 +48,7 @@ func newGate(clients *budget.Budget) *gate {
 	capacityBytes := clients.GetUsage().CapacityBytes
 	// One account runs calls with a quarter of the budget. One connection may have that beside a full queue and its unread replies.
 	g := &gate{origin: time.Now().Add(-time.Second), lease: clients.NewPeerLease(), memory: admission.NewFairBudget(capacityBytes / 16 * 5), maxUnreadBytes: capacityBytes / 32}
+	g.marginBytes = capacityBytes / 512
 	g.queue = admission.NewQueue(capacityBytes/8/admission.BytesPerCost, admission.MaxStandingWait, func(t *ticket, _ time.Duration) {
 		g.shed = append(g.shed, t)
 		g.refusals.reportRefusal(&t.demand)

@@ -52,5 +52,5 @@ func (t *ticket) tryStallHolding(holding *admission.Holding, destination uint32,
 // than the gate, because other connections and the native protocol use the same budget. It needs the gate's mutex.
 func (t *ticket) hasConnectionShare(holding admission.Holding) bool {
 	freeBytes, isUncontended := t.lease.TryReserveUncontended(0)
-	return isUncontended || t.gate.memory.HasShare(holding, freeBytes)
+	return isUncontended || t.gate.memory.HasShare(holding, freeBytes-t.gate.marginBytes)
 }
