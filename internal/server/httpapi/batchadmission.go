@@ -60,7 +60,7 @@ func (a *batchAdmission) offerOperations(callTicket *ticket, operations []batchO
 	a.parts, a.decidedParts, a.undecidedCount = make([]batchPart, len(demands)), make(chan *batchPart, len(demands)), len(demands)
 	tickets, g := make([]ticket, len(demands)), callTicket.gate
 	for index, d := range demands {
-		tickets[index] = ticket{demand: d, gate: g, call: &a.parts[index], offeredAt: callTicket.offeredAt}
+		tickets[index] = ticket{demand: d, gate: g, conn: callTicket.conn, call: &a.parts[index], offeredAt: callTicket.offeredAt}
 		tickets[index].state.Store(ticketPaused)
 		a.parts[index], indexes = batchPart{ticket: &tickets[index], indexes: indexes[:0:d.operationCount], decided: a.decidedParts}, indexes[d.operationCount:]
 	}

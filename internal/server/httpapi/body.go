@@ -30,7 +30,7 @@ const (
 	// requestBytes covers the elements of a message of up to maxUncountedBytes.
 	maxUncountedBytes = 128
 	// The memory of a body beyond largeBodyBytes counts for the account that those bytes name.
-	largeBodyBytes = 4 << 10
+	largeBodyBytes = 32 << 10
 
 	gzipEncoding = "gzip"
 )

@@ -60,12 +60,14 @@ func newGate(clients *budget.Budget) *gate {
 type ticket struct {
 	demand
 	gate *gate
-	// slowConn is the connection of a call that waits for its client.
-	slowConn  *connection
-	call      unary.Call
-	refusal   *unary.Response
-	offeredAt time.Duration
-	flow      admission.FlowTicket
+	conn *connection
+	// waitsApart is set for a call that waits for its connection, and so in a flow of that. The account's other connections
+	// must not wait for this one.
+	waitsApart bool
+	call       unary.Call
+	refusal    *unary.Response
+	offeredAt  time.Duration
+	flow       admission.FlowTicket
 	// memory is held from the start to the end. These two are guarded by the gate's mutex.
 	memory     admission.Holding
 	hasStarted bool
@@ -87,13 +89,9 @@ const (
 
 // tryOffer returns false if the call is refused. Otherwise it calls a method of call, now or later.
 func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *unary.Response) bool {
-	work, slowConn := d.work, conn
-	// The account's other connections must not wait for this one.
-	if freeBytes, isUncontended := d.lease.TryReserveUncontended(0); !isUncontended && freeBytes < d.inputBytes+d.replyBytes ||
-		conn.hasUnreadBytes(d.getFlowKey(), g.maxUnreadBytes) {
-		work.Lane = admission.GetRangeLane(conn.serial, uint8(work.Lane))
-	} else {
-		slowConn = nil
+	work, waitsApart := d.work, g.isConnectionFull(&d) || conn.hasUnreadBytes(d.getFlowKey(), g.maxUnreadBytes)
+	if waitsApart {
+		work = conn.getOwnFlow(work)
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -102,9 +100,20 @@ func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *un
 		g.refusals.reportRefusal(&d)
 		return false
 	}
-	t := &ticket{demand: d, gate: g, slowConn: slowConn, call: call, refusal: refusal, offeredAt: time.Since(g.origin)}
+	t := &ticket{demand: d, gate: g, conn: conn, waitsApart: waitsApart, call: call, refusal: refusal, offeredAt: time.Since(g.origin)}
 	g.startOrEnqueue(t, work, backlog, t.offeredAt)
 	return true
+}
+
+// isConnectionFull reports whether the connection of d may lack memory for it, whatever its account.
+func (g *gate) isConnectionFull(d *demand) bool {
+	freeBytes, isUncontended := d.lease.TryReserveUncontended(0)
+	return !isUncontended && freeBytes-g.marginBytes <= d.inputBytes+d.replyBytes
+}
+
+func (c *connection) getOwnFlow(work admission.Work) admission.Work {
+	work.Lane = admission.GetRangeLane(c.serial, uint8(work.Lane))
+	return work
 }
 
 // startOrEnqueue needs the mutex. work is the flow in which t waits, and backlog its state.
@@ -126,7 +135,7 @@ func (g *gate) tryStart(t *ticket) admission.Verdict {
 	switch {
 	case isActive && g.activeCount.Load() >= maxActiveCount:
 		return admission.ResourceFull
-	case t.slowConn != nil && t.slowConn.hasUnreadBytes(t.getFlowKey(), g.maxUnreadBytes),
+	case t.waitsApart && t.conn.hasUnreadBytes(t.getFlowKey(), g.maxUnreadBytes),
 		!g.limits.HasCredit(t.work) || !t.hasConnectionShare(t.memory) || !g.memory.TryAcquire(t.memory):
 		return admission.FlowBlocked
 	case t.inputBytes+t.replyBytes > 0 && !t.lease.TryReserve(t.inputBytes+t.replyBytes):
@@ -146,6 +155,11 @@ func (g *gate) tryStartWaiting(t *ticket, _ time.Duration) admission.Verdict {
 	verdict := g.tryStart(t)
 	if verdict == admission.Started {
 		g.lease.Release(t.waitingBytes)
+	} else if verdict == admission.FlowBlocked && !t.waitsApart && g.isConnectionFull(&t.demand) {
+		work := t.conn.getOwnFlow(t.work)
+		work.Deadline, t.waitsApart = t.offeredAt+maxGateTime, true
+		g.queue.Push(work, t, time.Since(g.origin))
+		return admission.Started // It leaves its flow.
 	}
 	return verdict
 }

@@ -308,3 +308,25 @@ func TestLargeBatchSucceedsOnAnIdleNodeOrNamesItsLimit(t *testing.T) {
 		})
 	}
 }
+
+// See journal/memory-shares.md.
+func TestKnownBugCallsOfManyAccountsFillTheGateBeforeTheyStall(t *testing.T) {
+	const duration = time.Second
+	countHealthyRefusals := func(callsPerSecond int) (refusalCount int) {
+		runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
+			var waiting, healthy outcomeCounts
+			for index := range callsPerSecond {
+				s.startCall(listPath, fmt.Sprintf(`{"bucket":"unavailable","account":"%d"}`, index), &waiting)
+				if index%(callsPerSecond/10) == 0 {
+					s.startCall(listPath, `{"bucket":"healthy"}`, &healthy)
+				}
+				time.Sleep(duration / time.Duration(callsPerSecond))
+			}
+			s.calls.Wait()
+			refusalCount = healthy.counts["resource_exhausted"]
+		})
+		return refusalCount
+	}
+	require.Zero(t, countHealthyRefusals(20), "control: the calls stall before they fill the gate")
+	require.Positive(t, countHealthyRefusals(400))
+}
