@@ -25,3 +25,9 @@ The gate's key of account and kind, and the cache's hashed key for stalled opera
 ## What remains
 
 A call counts for its account until it stalls. A cache shortens that to the first poll once a range is silent. A client knows no ranges, and learns of the stall from a failed attempt: after 0.1 s if the range has no majority, and after 0.9 s if it only commits nothing. By calculation, 3,000 HTTP calls per second of the second kind fill the gate of a proxy of 1 GiB, where 580 of either kind did before.
+
+Pages reach that limit sooner, because each holds 0.5 MiB. They therefore return that memory after 100 ms at a proxy, or when a cache has forwarded them. The containment mode of the promise check runs a proxy and caches of 128 MiB, a client with `MaxOutstanding` 600, about 300 calls per second for the unavailable range on each path, and a flood. With all its nodes on four CPUs, 67 to 108 quiet calls still failed in each of three runs, against 1,784 in a longer run with only the first part of [the fix for large calls](bugs/large-calls-fill-connection.md). At those failures the gate held 4 to 9 MiB for running calls of up to 100 accounts, and mostly less than 1 MiB for stalled ones.
+
+A fix would have to tell such calls apart on arrival. A cache could name the bounds of a silent range in its refusal, and the client and the gate could then look up each key. That adds a lookup to every call while a range is down, and a field to the protocol. It was not built.
+
+A store is unchanged. Its writes in flight were already divided by range, each of which takes at most what it leaves free, and its accounts take turns in its queues.
