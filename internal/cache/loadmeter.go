@@ -69,6 +69,7 @@ type loadWindowState struct {
 // recordRequest takes the loop's time and pacing interval.
 func (m *loadMeter) recordRequest(now, pacingInterval time.Duration) {
 	m.requestCount++
+	m.packets.RecordRequest()
 	if now-m.windowStart >= loadWindow {
 		m.finishWindow(now, pacingInterval)
 	}

@@ -14,6 +14,8 @@ type budgetFixture struct {
 	// A sender's packets are at least minGap apart.
 	senderCount int
 	minGap      time.Duration
+	// requestRate is that of all senders together, per second.
+	requestRate float64
 	// getWait returns the wait of the call with index.
 	getWait func(packetRate float64, index int) time.Duration
 }
@@ -25,6 +27,9 @@ func (f *budgetFixture) runFor(duration time.Duration) (shortest, longest time.D
 		gap := max(f.minGap, f.budget.GetSendInterval()) / time.Duration(f.senderCount)
 		f.now += gap
 		f.budget.RecordWait(f.getWait(1/gap.Seconds(), index))
+		for range int(f.requestRate * gap.Seconds()) {
+			f.budget.RecordRequest()
+		}
 		f.budget.RecordPacket(f.now)
 		if f.now >= end-duration/2 {
 			shortest, longest = min(shortest, f.budget.GetSendInterval()), max(longest, f.budget.GetSendInterval())
@@ -98,4 +103,18 @@ func TestBusySendersGetNoIntervalInAPauseSoonAfterAnEarlierInterval(t *testing.T
 	f.getWait = newQueue(10_000)
 	_, longest = f.runFor(maxPause / 2)
 	assert.Zero(t, longest)
+}
+
+func TestBacklogGivesBusySendersOnlyTheIntervalThatHalvesTheirPackets(t *testing.T) {
+	const minGap, requestRate = 2 * time.Millisecond, 100_000
+	f := &budgetFixture{budget: PacketBudget{HasBusySenders: true}, senderCount: 40, minGap: minGap, requestRate: requestRate, getWait: newQueue(100_000)}
+	f.runFor(time.Second)
+	f.getWait = func(float64, int) time.Duration { return 10 * time.Millisecond }
+	f.runFor(maxPause + 4*minBudgetPeriod)
+	shortest, longest := f.runFor(maxPause / 2)
+	assert.Positive(t, shortest)
+	assert.Less(t, longest, 4*minGap)
+
+	_, longest = f.runFor(4 * timelyRateMemory)
+	assert.Greater(t, longest, 10*minGap, "the machine has become slower for good")
 }

@@ -74,6 +74,9 @@ type modelCache struct {
 	peers   *rpc.Pool
 	conns   map[event.Conn]bool
 	packets batching.PacketBudget
+	// A request from lastSender at lastRequestAt is in the same packet as the previous one, as in a real cache.
+	lastSender    event.Conn
+	lastRequestAt time.Duration
 
 	serviceTime, busyUntil time.Duration
 	foreignAttemptCount    int
@@ -197,7 +200,11 @@ func (c *modelCache) handleMessage(conn event.Conn, request *wire.Message) {
 		return
 	}
 	c.packets.RecordWait(max(0, c.busyUntil-c.process.Now()))
-	c.packets.RecordPacket(c.process.Now())
+	c.packets.RecordRequest()
+	if now := c.process.Now(); conn != c.lastSender || now != c.lastRequestAt {
+		c.lastSender, c.lastRequestAt = conn, now
+		c.packets.RecordPacket(now)
+	}
 	c.handleRequest(request, func(reply *wire.Message) {
 		admission.WriteGrant(reply, 0, 0, c.packets.GetSendInterval()) // The backlog is that of the sockets.
 		rpc.Reply(conn, request, reply)
