@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -13,9 +14,12 @@ import (
 )
 
 const (
-	// A flood may put the store's writes of targetLag ahead of a voter, and at most 1/lagMemoryDivisor of the logs' memory.
-	targetLag, lagMemoryDivisor = 500 * time.Millisecond, 4
+	// A flood may put the store's writes of targetLag ahead of a voter, besides those of the voter's latency.
+	// That window is at most 1/lagMemoryDivisor of the logs' memory.
+	targetLag, lagMemoryDivisor = 400 * time.Millisecond, 4
 	minLagWindowBytes           = 64 << 10
+	// maxAcknowledgementInterval is about the longest sync of a disk that does not count as stalled.
+	maxAcknowledgementInterval = time.Second
 
 	// Whatever the lag, an account may write at the highest of three rates. The first is steadyRateFactor times its
 	// steady rate, which leaves room for bursts.
@@ -46,8 +50,8 @@ type lagThrottle struct {
 	// recentRate is the sum of that of all accounts, and peakRate its maximum since a voter began to lag.
 	recentRate, peakRate float64
 
-	// lags sums the arguments of recordLag by store, until the next tick.
-	lags map[uint32]replica.Lag
+	// lags has, by ID, the stores that have recently lacked committed entries.
+	lags map[uint32]*storeLag
 	// laggingStoreIDs has the stores that lacked over half of the window in committed entries at a tick. They stay until retentionEndsAt,
 	// which is recentRateTime after writes were last blocked. A flood's backlog would otherwise be admitted at once.
 	laggingStoreIDs []uint32
@@ -56,6 +60,37 @@ type lagThrottle struct {
 	// beyond the allowances since.
 	creditBytes int
 }
+
+// storeLag is what the voters on another store lack of the ranges that this one leads.
+type storeLag struct {
+	// Lag sums the arguments of recordLag until the next tick. previousBytes is CommittedBytes at the last one.
+	replica.Lag
+	previousBytes int
+	// intervals has the last times in which the lag did not fall, the latest first. interval is the current one.
+	intervals [4]time.Duration
+	interval  time.Duration
+}
+
+// takeLag ends a tick.
+func (s *storeLag) takeLag() (lag replica.Lag) {
+	lag, s.Lag = s.Lag, replica.Lag{}
+	s.interval = min(s.interval+tickInterval, maxAcknowledgementInterval)
+	if lag.CommittedBytes < s.previousBytes && s.previousBytes < math.MaxInt32 {
+		copy(s.intervals[1:], s.intervals[:])
+		s.intervals[0], s.interval = s.interval, 0
+	} else if lag.CommittedBytes == 0 || lag.CommittedBytes >= math.MaxInt32 {
+		copy(s.intervals[1:], s.intervals[:])
+		s.intervals[0], s.interval = 0, 0
+	}
+	s.previousBytes = lag.CommittedBytes
+	return lag
+}
+
+// getLatency returns the lag that fewer writes would not shorten. A store with a slow disk acknowledges once per
+// sync, and an entry waits for up to two. One that lacks throughput acknowledges all the time.
+func (s *storeLag) getLatency() time.Duration { return 2 * slices.Max(s.intervals[:]) }
+
+func (s *storeLag) isIdle() bool { return s.previousBytes == 0 && s.getLatency() == 0 }
 
 // accountRate has the rates of one account's writes on a store, in bytes per second.
 type accountRate struct {
@@ -70,7 +105,7 @@ func newLagThrottle(maxLogMemoryBytes int) *lagThrottle {
 	return &lagThrottle{
 		maxWindowBytes: float64(maxLogMemoryBytes / lagMemoryDivisor),
 		quietRate:      min(max(float64(maxLogMemoryBytes)/quietFillTime.Seconds(), minQuietRate), maxQuietRate),
-		accounts:       map[uint32]*accountRate{}, lags: map[uint32]replica.Lag{},
+		accounts:       map[uint32]*accountRate{}, lags: map[uint32]*storeLag{},
 	}
 }
 
@@ -88,22 +123,33 @@ func (t *lagThrottle) recordSamples(accounts []uint32) {
 
 // recordLag takes the results of replica.Leader.VisitLags, once between two ticks.
 func (t *lagThrottle) recordLag(storeID uint32, lag replica.Lag) {
-	sum := t.lags[storeID]
-	t.lags[storeID] = replica.Lag{CommittedBytes: sum.CommittedBytes + lag.CommittedBytes, UncommittedBytes: sum.UncommittedBytes + lag.UncommittedBytes}
+	if t.lags[storeID] == nil {
+		t.lags[storeID] = &storeLag{}
+	}
+	t.lags[storeID].CommittedBytes += lag.CommittedBytes
+	t.lags[storeID].UncommittedBytes += lag.UncommittedBytes
+}
+
+func (t *lagThrottle) getWindowBytes(voterLatency time.Duration) int {
+	return int(max(min(t.recentRate*(targetLag+voterLatency).Seconds(), t.maxWindowBytes), minLagWindowBytes))
 }
 
 func (t *lagThrottle) tick(now time.Duration) {
-	windowBytes := int(max(min(t.recentRate*targetLag.Seconds(), t.maxWindowBytes), minLagWindowBytes))
-	if t.creditBytes = windowBytes; now >= t.retentionEndsAt {
+	if t.creditBytes = t.getWindowBytes(2 * maxAcknowledgementInterval); now >= t.retentionEndsAt {
 		t.laggingStoreIDs = t.laggingStoreIDs[:0]
 	}
-	for storeID, lag := range t.lags {
-		t.creditBytes = min(t.creditBytes, windowBytes-lag.CommittedBytes-lag.UncommittedBytes)
+	for storeID, store := range t.lags {
+		lag := store.takeLag()
+		windowBytes := t.getWindowBytes(store.getLatency())
 		if lag.CommittedBytes > windowBytes/2 && !slices.Contains(t.laggingStoreIDs, storeID) {
 			t.laggingStoreIDs = append(t.laggingStoreIDs, storeID)
 		}
+		if slices.Contains(t.laggingStoreIDs, storeID) {
+			t.creditBytes = min(t.creditBytes, windowBytes-lag.CommittedBytes-lag.UncommittedBytes)
+		} else if store.isIdle() {
+			delete(t.lags, storeID)
+		}
 	}
-	clear(t.lags)
 	isLagging := len(t.laggingStoreIDs) > 0
 	if t.peakRate = max(t.peakRate, t.recentRate); !isLagging {
 		t.peakRate = t.recentRate

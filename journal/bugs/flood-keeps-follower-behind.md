@@ -8,7 +8,7 @@
 
 **Fix of the report.** A leader reports with the range's load whether a voter lacks an entry that has been committed for a second, and `AssessRange` counts that as under-replicated. The maintenance's rule, 1,024 entries or less than the log's start, was no use here: it holds for every follower right after an election, and says nothing about a range of large entries.
 
-**Fix of the flood.** While a running voter lags, [`lagThrottle`](../../internal/store/lagthrottle.go) makes the store's write queue skip an account that is beyond its allowance, unless the voter lacks less than half a second of the store's writes. The flood then runs at the voter's speed. The hard part was to say who is heavy, because a slow follower must not cost a steady load anything:
+**Fix of the flood.** While a running voter lags, [`lagThrottle`](../../internal/store/lagthrottle.go) makes the store's write queue skip an account that is beyond its allowance, unless the voter lacks less than 0.4 s of the store's writes, besides those of its own latency. The flood then runs at the voter's speed. The hard part was to say who is heavy, because a slow follower must not cost a steady load anything:
 
 | Rule | Why not |
 | --- | --- |
@@ -21,10 +21,12 @@ These were rejected by reasoning, and not built. The allowance is instead twice 
 
 A first version stopped throttling whenever the lag fell below half of the window. The backlog in the queue then passed within one tick, and pushed the follower out of the log again. So the throttle stays for a second after it has last blocked a write. A second one overshot its window by the entries that were on their way to the quorum, so those count against it too.
 
+An independent model-run test then found that a disk with syncs of 500 ms held a new load to the least allowance. An entry waits there for up to two syncs, which exceeded the fixed window, so each round shrank the rate and the window with it. The window now also covers twice the time between two falls of the lag. With 4 KB objects in one range, such a follower takes about 1,000 puts per second, which by the code is the limit of Raft's 4 MiB in flight.
+
 **Result.** In the same test on real processes, the follower installs no snapshot, and no put of the quiet account fails, also after the kill.
 
 **Cost.** The flood is served at the follower's speed, and at a sixteenth of its rate while the follower receives a snapshot. Each applied entry costs one addition, and each 32 KiB one lookup in a map.
 
 **What remains.** A steady load can outrun a voter, by design, and the range then counts as under-replicated. So can a flood of so many accounts that each stays within its allowance, and one that the store has served without a wait for several seconds before the voter slowed down. Imports and restores are not held back.
 
-**Tests.** `TestFloodBesideASlowFollowerDoesNotProlongTheLossOfTheLeader`, `TestLastingFloodRunsAtTheSpeedOfASlowFollowerAndFailsNoQuietAccount`, `TestFloodLetsAReturningFollowerCatchUp`, `TestSteadyLoadThatOutrunsAFollowerIsServedAndCountsAsUnderReplicated` and `TestStatusCountsAVoterThatLacksAnOldEntryAsUnderReplicated`.
+**Tests.** `TestFloodBesideASlowFollowerDoesNotProlongTheLossOfTheLeader`, `TestLastingFloodRunsAtTheSpeedOfASlowFollowerAndFailsNoQuietAccount`, `TestFloodLetsAReturningFollowerCatchUp`, `TestFollowerWithSlowSyncsLimitsNoAccount`, `TestSteadyLoadThatOutrunsAFollowerIsServedAndCountsAsUnderReplicated` and `TestStatusCountsAVoterThatLacksAnOldEntryAsUnderReplicated`.

@@ -12,6 +12,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -159,4 +160,21 @@ func TestStatusCountsAVoterThatLacksAnOldEntryAsUnderReplicated(t *testing.T) {
 	appends.release()
 	s.RunFor(settleDelay)
 	require.Zero(t, s.getCellStatus(1).UnderReplicatedRangeCount)
+}
+
+// The follower's throughput suffices, so its latency must cost a new load nothing once it is known.
+func TestFollowerWithSlowSyncsLimitsNoAccount(t *testing.T) {
+	for _, syncDelay := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
+		t.Run(syncDelay.String(), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 256 << 20, DisableLoadSplits: true}})
+			_, slow, _ := s.getReplicas(leftKey)
+			slow.Process.SetWorkDelay(simloop.Interval{Min: syncDelay, Max: syncDelay})
+			defer slow.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+			writer := s.newLargeWriter("new", 250)
+			s.runTenants(3*time.Second, writer)
+			s.runTenants(2*time.Second, writer)
+			require.Zero(t, writer.failureCount, "%v", writer.lastFailure)
+			require.Greater(t, writer.successCount, 490)
+		})
+	}
 }
