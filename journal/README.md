@@ -530,6 +530,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A replica on a full disk never caught up with a large range](bugs/snapshot-exceeds-free-space.md)
 - [Snapshots to a hung disk stopped a range with two healthy stores](bugs/snapshots-to-hung-disk.md)
 - [A silent controller stalled the consumers of other cells](bugs/span-listing-waits-for-silent-cell.md)
+- [Calls for healthy cells fail just after the stores of their home cell](bugs/span-lookup-waits-for-own-controller.md)
 - [A controller that loads millions of spans lets the leases expire](bugs/span-map-load-expires-leases.md)
 - [Two intact stores deleted the right half of a split](bugs/split-last-copy.md)
 - [A crash during an import stopped a range for good](bugs/staged-files-deleted-during-replay.md)

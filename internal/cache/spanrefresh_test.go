@@ -94,3 +94,14 @@ func TestWaitInTheHTTPServerCountsTowardsTheRefusalOfALimitedCall(t *testing.T) 
 	latency := h.requireCode(h.submitTo(h.cache, request), wire.Code_CODE_RESOURCE_EXHAUSTED).getLatency()
 	require.InDelta(t, maxQueueTime-gateWait, latency, float64(30*time.Millisecond))
 }
+
+// An attempt of a client ends after 900 ms. It is not repeated if the calls for a dead cell have used up their share.
+func TestSpanArrivesWithinOneAttemptAfterTheLossOfTheOwnController(t *testing.T) {
+	f := newSpanFixture(t, wire.CellState_CELL_STATE_REMOVED, 3, 50)
+	f.answers[50] = f.current
+	f.other.membership.distributeUpdate(&wire.RoutingUpdate{Cells: []*wire.Cell{
+		{Id: 1, Version: 1 << 60, State: wire.CellState_CELL_STATE_REMOVED},
+		{Id: 2, Version: 10, CacheAddresses: []string{"cache2"}, ControllerAddresses: []string{"controller-of-cell50"}},
+	}})
+	require.Less(t, f.requireSuccess(f.submitTo(f.other, newGet("x"))).getLatency(), 2*spanLookupTimeout)
+}

@@ -75,7 +75,7 @@ func (s *sharedSpans) getSnapshot() []*wire.Span {
 	return s.cache.GetSnapshot()
 }
 
-// spanLoader asks a controller for the spans that one loop's operations lack, with one call at a time.
+// spanLoader asks a controller for the spans that one loop's operations lack, with one call and its hedge at a time.
 // Operations do not wait for it: they find the span when they retry.
 type spanLoader struct {
 	loop   event.Loop
@@ -125,8 +125,24 @@ func (l *spanLoader) sendLookup() {
 	}
 	clear(l.missingKeys)
 	if l.isInFlight = len(lookup.Keys) > 0; l.isInFlight {
-		l.caller.Call(&wire.Control{Cell: l.sourceCell, Body: &wire.Control_LookupSpans{LookupSpans: lookup}}, spanLookupTimeout, func(reply *wire.Message) {
-			l.handleReply(lookup.Keys, reply.GetControlResponse().GetLookupSpans())
+		l.callController(l.sourceCell, lookup.Keys, func(update *wire.RoutingUpdate) { l.handleReply(lookup.Keys, update) })
+	}
+}
+
+// callController passes done nil after a failure.
+func (l *spanLoader) callController(cell uint32, keys [][]byte, done func(update *wire.RoutingUpdate)) {
+	l.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_LookupSpans{LookupSpans: &wire.LookupSpans{Keys: keys}}}, spanLookupTimeout,
+		func(reply *wire.Message) { done(reply.GetControlResponse().GetLookupSpans()) })
+}
+
+// hedgeLookup repeats a failed lookup at a random other cell. If the stores of the cache's own cell are down, its
+// spanLookupsPerCell calls would outlast a client's attempt.
+func (l *spanLoader) hedgeLookup(keys [][]byte) {
+	if others := l.listOtherCells(); len(others) > 0 {
+		l.callController(others[l.loop.Rand().IntN(len(others))].Id, keys, func(update *wire.RoutingUpdate) {
+			if update != nil {
+				l.spans.applyUpdate(update)
+			}
 		})
 	}
 }
@@ -136,6 +152,8 @@ func (l *spanLoader) handleReply(keys [][]byte, update *wire.RoutingUpdate) {
 	previousCells := l.spans.findCellIDs(keys)
 	if update != nil {
 		l.spans.applyUpdate(update)
+	} else if l.sourceCell == l.ownCell && !l.isRefresher {
+		l.hedgeLookup(keys)
 	}
 	isUnchanged := l.isRefresher && slices.Equal(previousCells, l.spans.findCellIDs(keys))
 	if update != nil && !isUnchanged {
@@ -155,11 +173,15 @@ func (l *spanLoader) finishLookup() {
 	l.sender.Schedule()
 }
 
-// advanceSourceCell skips removed cells, which stay in the table for good.
-func (l *spanLoader) advanceSourceCell() {
-	others := slices.DeleteFunc(slices.Clone(l.cells.Cells()), func(cell *wire.Cell) bool {
+// listOtherCells skips removed cells, which stay in the table for good.
+func (l *spanLoader) listOtherCells() []*wire.Cell {
+	return slices.DeleteFunc(slices.Clone(l.cells.Cells()), func(cell *wire.Cell) bool {
 		return cell.Id == l.ownCell || cell.State == wire.CellState_CELL_STATE_REMOVED
 	})
+}
+
+func (l *spanLoader) advanceSourceCell() {
+	others := l.listOtherCells()
 	if l.sourceCell != l.ownCell || len(others) == 0 {
 		l.sourceCell = l.ownCell
 		return
