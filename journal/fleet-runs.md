@@ -247,3 +247,27 @@ Four cells of three machines took 480,000 arrivals per second from 160 clients b
 The default layout took 32 µs per operation, now that a loop with distant peers polls only when it is nearly saturated. In run 9, with as many senders and the same load per machine, it took 44 with polling, 31 with two unpinned loops and 27 with one. Those were other hosts.
 
 **The option not run:** 25 cells with separate caches again. The budget allowed one cluster, and a second import would have taken the time of the faults.
+
+## Run 16: two cells of six machines
+
+**Question.** What do cells of six machines in the default layout, with position holders, cost at 240,000 operations per second each from 100 proxies? At 60% of that, how many of 200,000 ascending keys per second do they serve, and which thread or queue is the limit? Do the cache's two pinned loops leave the hot range's leader too little CPU? Loopback has neither the cost of a packet nor the tunnel's thread, and two cells are the fewest between which a range can move.
+
+## Run 17: what limits a hot range between machines
+
+**Question.** Which change raises the rate of the hot range in run 16, and which lowers the packets of the main job? The candidates are no moves for load, a sender that keeps its interval beside a blocked flow, a larger window of the range's log, replica hints, clients that avoid the caches of the flooded stores, longer rounds and a longer send interval. A throwaway build switches them at run time, and times the stages of a commit.
+
+## Run 18: the stages of a hot range's apply jobs
+
+**Question.** In run 17 the flood's writes waited longest to be applied, although that takes a third of a core. What do the apply jobs wait for, and do larger jobs help? One cell suffices, with the 100 senders that load its tunnels.
+
+## Run 19: the candidates, switched at random
+
+**Question.** Runs 17 and 18 differ more by their hosts than by their variants. What does each candidate gain if all machines switch it on or off at random every 3 s within one long run? The new candidates are loops that are not pinned, and prefetches for large batches.
+
+## Run 20: clients that leave the flooded machines
+
+**Question.** With the reply flag, the hints and the sender's fix, and with the controllers free to move ranges, how much of the flood do two cells serve from its fifth second on? Does a longer send interval, intake or round add anything to that?
+
+## Run 21: no copies beside the flood
+
+**Question.** In run 20 a flooded cache that stood in for a slow one drew the whole flood, and copies of other ranges halved its rate. What do two cells serve without those two defects, and with fewer packets from a stricter packet budget?
