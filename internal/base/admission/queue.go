@@ -22,6 +22,11 @@ type Work struct {
 // getFlowKey identifies the flow of w: the work with the same account, lane and class.
 func (w Work) getFlowKey() uint64 { return uint64(w.Account)<<32 | uint64(w.Lane<<2) | uint64(w.Class) }
 
+// decodeFlowKey returns work of the flow with key.
+func decodeFlowKey(key uint64) Work {
+	return Work{Account: uint32(key >> 32), Lane: uint32(key) >> 2, Class: Class(key & 3)}
+}
+
 // getAccountKey identifies the work with the same account and class as w.
 func (w Work) getAccountKey() uint64 { return uint64(w.Account)<<32 | uint64(w.Class) }
 

@@ -87,6 +87,9 @@ type Sender[T any] struct {
 	// replyBytes is the moving average of the size of a reply, by the kind of its request. That size costs credit too.
 	replyBytes [kindCount]int
 
+	// blockedCost is the result of sumBlockedCost while serve runs, and otherwise 0.
+	blockedCost int
+
 	flows       FlowLimits
 	flowSweeper *event.Trigger
 }
@@ -194,7 +197,7 @@ func (s *Sender[T]) getNextPacketAt() time.Duration {
 }
 
 func (s *Sender[T]) checkCredit(work Work) Verdict {
-	if !s.hasCredit(work.Deadline) {
+	if !s.hasCredit(s.getPacketDeadline(work)) {
 		return ResourceFull
 	}
 	if !s.flows.HasCredit(work) {
@@ -211,7 +214,7 @@ func (s *Sender[T]) hasCredit(deadline time.Duration) bool {
 		return freeCost > 0
 	}
 	dueAt := s.getNextPacketAt()
-	isDue := now >= dueAt || min(backlog, freeCost) >= fullBatchCost || deadline <= dueAt+SweepInterval ||
+	isDue := now >= dueAt || min(backlog-s.blockedCost, freeCost) >= fullBatchCost || deadline <= dueAt+SweepInterval ||
 		packetCost+backlog <= freeCost && s.queue.hasDeadlineBefore(now+2*SweepInterval)
 	return isDue && freeCost >= min(packetCost+backlog, packetCost+limit/2, limit)
 }
@@ -338,6 +341,7 @@ func (s *Sender[T]) serve() {
 	if s.config.Peer.IsIdle() && now != s.sentAt {
 		s.returnCredit(s.spentCost) // All have timed out, and the peer is not silent, or it would owe the reply to a ping.
 	}
+	s.blockedCost = s.sumBlockedCost(now)
 	s.queue.Serve(now, func(waiting waitingItem[T], wait time.Duration) Verdict {
 		verdict := s.checkCredit(waiting.work)
 		if isFull = verdict == ResourceFull; verdict == Started {
@@ -345,7 +349,7 @@ func (s *Sender[T]) serve() {
 		}
 		return verdict
 	})
-	if isFull {
+	if s.blockedCost = 0; isFull {
 		s.serveLightAccounts(now)
 	}
 	if s.queue.IsEmpty() {

@@ -23,11 +23,13 @@ type senderFixture struct {
 	receiver        *simloop.Process
 	peer            *rpc.Peer
 	heavyReplyBytes int
+	sendInterval    time.Duration
 	// serve calls reply, or does not.
 	serve func(account uint32, reply func(heldTime, queueWait time.Duration))
 
 	sentCounts, successCounts, shedCounts map[uint32]int
 	longestWaits                          map[uint32]time.Duration
+	packetTimes                           map[time.Duration]bool
 }
 
 func newSenderFixture() *senderFixture {
@@ -40,7 +42,7 @@ func newSenderFixture() *senderFixture {
 			if request.HopCount == heavyAccount && f.heavyReplyBytes > 0 {
 				reply.Body = &wire.Message_GetReply{GetReply: &wire.GetReply{Value: make([]byte, f.heavyReplyBytes)}}
 			}
-			admission.WriteGrant(reply, heldTime, queueWait, 0)
+			admission.WriteGrant(reply, heldTime, queueWait, f.sendInterval)
 			rpc.Reply(conn, request, reply)
 		})
 	})))
@@ -54,11 +56,13 @@ func newSenderFixture() *senderFixture {
 }
 
 func (f *senderFixture) resetCounts() {
+	f.packetTimes = map[time.Duration]bool{}
 	f.sentCounts, f.successCounts, f.shedCounts, f.longestWaits = map[uint32]int{}, map[uint32]int{}, map[uint32]int{}, map[uint32]time.Duration{}
 }
 
 func (f *senderFixture) send(account uint32, ticket admission.Ticket, wait time.Duration) {
 	f.sentCounts[account]++
+	f.packetTimes[f.world.Now()] = true
 	f.longestWaits[account] = max(f.longestWaits[account], wait)
 	f.peer.Call(&wire.Message{HopCount: account}, time.Second, func(reply *wire.Message) {
 		f.sender.Settle(&ticket, admission.ReadGrant(reply))
