@@ -110,7 +110,11 @@ func (p *planner) listReliefCandidates(s source) (candidates []*Range) {
 		return delta.load / delta.getFootprint()
 	}
 	minDensity, isChronic := (1-minRelativeGap)*from.load/from.getFootprint(), from.isOverloadChronic && !p.hasImpairedStore()
-	isOverloadDivisible := p.getDivisibleLoad(s)/from.loadCapacity > from.utilizationLimit
+	utilizationLimit := from.utilizationLimit
+	if p.hasDominantRange() {
+		utilizationLimit = highUtilization
+	}
+	isOverloadDivisible := p.getDivisibleLoad(s)/from.loadCapacity > utilizationLimit
 	for _, r := range s.listRanges() {
 		isFastRelief := getDensity(r) >= minReliefPerByte && s.getUsage(r).load >= minReliefFraction*from.loadCapacity
 		isWorthCopying := getDensity(r) >= minDensity && (isFastRelief || isChronic)
@@ -120,6 +124,14 @@ func (p *planner) listReliefCandidates(s source) (candidates []*Range) {
 	}
 	slices.SortStableFunc(candidates, func(a, b *Range) int { return cmp.Compare(getDensity(b), getDensity(a)) })
 	return candidates
+}
+
+// hasDominantRange reports whether one hot range has most of the cell's writes. It then explains why writes wait, also on the
+// stores that only share other ranges with its stores. Copies of those ranges would take the CPU that it lacks.
+func (p *planner) hasDominantRange() bool {
+	return p.isSaturated && slices.ContainsFunc(p.Ranges, func(r *Range) bool {
+		return r.Writes > splitpolicy.DominantWriteFraction*p.usage.WritesPerSecond && r.IsHot(p.total)
+	})
 }
 
 // isHotOn reports whether the leader of r looks for split keys: because of its rates, or because its writes dominate a saturated bin.
