@@ -104,6 +104,8 @@ func (l *localReader) isIterationFull() bool {
 	return l.reader != nil && len(l.postponed) >= l.reader.GetIterationCapacity()
 }
 
+func (l *localReader) isStoreFlooded() bool { return l.reader != nil && l.reader.IsStoreFlooded() }
+
 // hasReached reports whether the local replica has applied position. Reading it then costs less than any message.
 func (l *localReader) hasReached(target *rangeState, position routing.Position) bool {
 	return l.findReplica(target).GetPosition(target.tag.WitnessEpoch) >= position

@@ -133,7 +133,7 @@ func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) 
 		w.admitter.recordPage(page)
 	}
 	admission.WriteGrant(reply, w.loop.Now()-r.arrivedAt, r.queueWait, w.load.packets.GetSendInterval())
-	reply.AffinityRequestRate = w.load.affinityRate
+	reply.AffinityRequestRate, reply.IsStoreFlooded = w.load.affinityRate, w.fetcher.local.isStoreFlooded()
 	r.client.SendWithin(reply, max(delay, w.load.packets.GetReplyDelay()))
 }
 

@@ -15,6 +15,7 @@ type applyFinisher struct {
 	applier           *applier
 	proposer          *proposer
 	load              *loadMonitor
+	reads             *readServer
 	compactor         *compactor
 	reporter          *reporter
 	announcer         *witness.Announcer
@@ -29,6 +30,7 @@ type applyFinisher struct {
 func (f *applyFinisher) finishApplyTask(task *applyTask, entries []jobEntry) {
 	r, last := task.replica, &entries[len(entries)-1]
 	r.published.PublishApplied(last.outcome.State)
+	f.reads.source.RecordAppliedWrites(r.published, task.writeCount)
 	f.proposer.rounds.RecordApplied(task.writeCount)
 	f.load.saturation.appliedCount += task.writeCount
 	f.compactor.countDeletes(r, task.deleteCount, task.deletedKeyBytes)

@@ -104,7 +104,7 @@ func (s *Store) createHandlers(data *datadir.Data) {
 	s.finisher = applyFinisher{
 		resources: s.resources, applier: s.applier, proposer: s.proposer, load: s.load, compactor: s.compactor, reporter: s.reporter,
 		announcer: s.announcer, preVotes: &s.preVotes, lifecycle: &s.lifecycle, verifier: &s.verifier, witnesses: &s.witnesses,
-		handleRaftMessage: s.handleRaftMessage,
+		reads: s.reads, handleRaftMessage: s.handleRaftMessage,
 	}
 	s.recoveryHost = recoveryHost{
 		resources: s.resources, recovery: s.recovery, peers: s.peers, log: s.log, link: s.link, controllers: s.controllers, reporter: s.reporter,

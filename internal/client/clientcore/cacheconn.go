@@ -28,7 +28,9 @@ type cacheConn struct {
 	sender *admission.Sender[*Operation]
 
 	slowness slownessMeter
-	hedges   hedgePacer
+	// Until floodEndsAt, the store beside the cache counts as flooded.
+	floodEndsAt time.Duration
+	hedges      hedgePacer
 	// health has the latency of gets.
 	health                    rpc.HealthTracker
 	writeLatency, listLatency rpc.LatencyEstimator

@@ -222,6 +222,9 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	if reply.HeldMilliseconds > 0 { // Otherwise the failure is local, or the cache is of version 4.
 		c.router.recordOffer(cache, o.cell, reply.AffinityRequestRate)
 	}
+	if reply.IsStoreFlooded {
+		c.router.avoidFloodedCache(cache, o.cell)
+	}
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
 	if sibling := ended.sibling; sibling != nil {
 		sibling.sibling = nil

@@ -73,8 +73,8 @@ func (r *router) dialSpareCache(o *cacheOrder, picked *cacheConn) {
 	}
 }
 
-// pickPreferredCache returns the first that exists of: o's first cache if it is healthy, a healthy cache with a replica, a healthy
-// cache of the cell, an answering one, a responsive one, a responsive one of another cell if that is permitted,
+// pickPreferredCache returns the first that exists of: o's first cache if it is healthy, a healthy cache with a replica and no flood,
+// a healthy cache of the cell, an answering one, a responsive one, a responsive one of another cell if that is permitted,
 // and the cache of o's rank.
 func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 	listed := r.cells.GetCell(o.cell).GetCacheAddresses()
@@ -85,7 +85,7 @@ func (r *router) pickPreferredCache(o *cacheOrder) *cacheConn {
 	}
 	if len(o.remoteCaches) > 0 && o.skippedCache == nil {
 		if cache := r.findCache(listed, o, func(cache *cacheConn) bool {
-			return !slices.Contains(o.remoteCaches, cache) && cache.health.CheckHealth(r.loop.Now())
+			return !slices.Contains(o.remoteCaches, cache) && !cache.isFlooded() && cache.health.CheckHealth(r.loop.Now())
 		}); cache != nil {
 			return cache
 		}

@@ -26,6 +26,8 @@ type Replica struct {
 	// mutex guards waitLists.
 	mutex     sync.Mutex
 	waitLists []*waitList
+
+	writes writeMeter
 }
 
 // Owner identifies the store of a replica.

@@ -3,6 +3,7 @@ package readpath
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -44,6 +45,8 @@ type Source struct {
 	pageCache *listing.PageCache
 	// replicas maps a range ID to its *Replica.
 	replicas sync.Map
+	// floodEndsAt is a time of the loops. See RecordAppliedWrites.
+	floodEndsAt atomic.Int64
 }
 
 // NewSource returns a source without replicas.

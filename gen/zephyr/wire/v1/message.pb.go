@@ -105,8 +105,11 @@ type Message struct {
 	// On a cache's reply: unless it is 0, a client may send this cache the keys of the whole cell, so that more replies
 	// share a packet. It is the requests per second of the connection's loop, by which clients balance the caches.
 	AffinityRequestRate uint32 `protobuf:"varint,110,opt,name=affinity_request_rate,json=affinityRequestRate,proto3" json:"affinity_request_rate,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// On a cache's reply: the store in its process needs the machine for the writes of one range, so a client should prefer
+	// the cell's other caches.
+	IsStoreFlooded bool `protobuf:"varint,119,opt,name=is_store_flooded,json=isStoreFlooded,proto3" json:"is_store_flooded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -657,6 +660,13 @@ func (x *Message) GetAffinityRequestRate() uint32 {
 	return 0
 }
 
+func (x *Message) GetIsStoreFlooded() bool {
+	if x != nil {
+		return x.IsStoreFlooded
+	}
+	return false
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -1041,7 +1051,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xf6\x1c\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa0\x1d\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -1111,7 +1121,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\x11held_milliseconds\x18Z \x01(\rR\x10heldMilliseconds\x126\n" +
 	"\x17queue_wait_milliseconds\x18[ \x01(\rR\x15queueWaitMilliseconds\x12<\n" +
 	"\x1asend_interval_milliseconds\x18\\ \x01(\rR\x18sendIntervalMilliseconds\x122\n" +
-	"\x15affinity_request_rate\x18n \x01(\rR\x13affinityRequestRateB\x06\n" +
+	"\x15affinity_request_rate\x18n \x01(\rR\x13affinityRequestRate\x12(\n" +
+	"\x10is_store_flooded\x18w \x01(\bR\x0eisStoreFloodedB\x06\n" +
 	"\x04body\"\x06\n" +
 	"\x04Ping\")\n" +
 	"\x13RequestRegistration\x12\x12\n" +

@@ -35,6 +35,7 @@ func (m *Message) CloneVT() *Message {
 	r.QueueWaitMilliseconds = m.QueueWaitMilliseconds
 	r.SendIntervalMilliseconds = m.SendIntervalMilliseconds
 	r.AffinityRequestRate = m.AffinityRequestRate
+	r.IsStoreFlooded = m.IsStoreFlooded
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -683,6 +684,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.AffinityRequestRate != that.AffinityRequestRate {
+		return false
+	}
+	if this.IsStoreFlooded != that.IsStoreFlooded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2087,6 +2091,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsStoreFlooded {
+		i--
+		if m.IsStoreFlooded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.AffinityRequestRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AffinityRequestRate))
@@ -3500,6 +3516,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.AffinityRequestRate != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AffinityRequestRate))
+	}
+	if m.IsStoreFlooded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6743,6 +6762,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Message_LoadPartsResponse{LoadPartsResponse: v}
 			}
 			iNdEx = postIndex
+		case 119:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreFlooded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreFlooded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9405,6 +9444,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Message_LoadPartsResponse{LoadPartsResponse: v}
 			}
 			iNdEx = postIndex
+		case 119:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStoreFlooded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStoreFlooded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
