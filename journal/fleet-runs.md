@@ -271,3 +271,7 @@ The default layout took 32 µs per operation, now that a loop with distant peers
 ## Run 21: no copies beside the flood
 
 **Question.** In run 20 a flooded cache that stood in for a slow one drew the whole flood, and copies of other ranges halved its rate. What do two cells serve without those two defects, and with fewer packets from a stricter packet budget?
+
+## Run 22: affinity between machines
+
+**Question.** A cache offers [affinity](colocation.md) only from 40,000 requests per second and loop on, which no fleet reaches. With it, a proxy would need two of a cell's six caches. Does that lower the packets and the get p99 at the full rate?
