@@ -13,8 +13,9 @@ const (
 	// A connection returns a pooled buffer after each write. From minBorrowedBytes on it takes one again, or batches
 	// of about minPooledBytes would allocate the smaller ones anew.
 	minBorrowedBytes = 2 << 10
-	// maxPooledCount holds the pages that a commit releases at once, until workers have sent them.
-	maxPooledCount   = 64
+	// maxPooledCount holds the pages of a backlog, until workers have sent them. Their garbage would otherwise start
+	// collections just when CPU is short.
+	maxPooledCount   = 512
 	defaultPoolBytes = 16 << 20
 )
 
@@ -25,15 +26,16 @@ type bufferPool struct {
 	byteCount, maxBytes int
 }
 
-// take returns the smallest empty buffer with at least the given capacity, or nil.
+// take returns an empty buffer with at least the given capacity, or nil. That is the newest with less than twice as
+// much, which the CPU's cache may still hold, or else the smallest.
 func (p *bufferPool) take(capacity int) []byte {
 	if capacity < minPooledBytes {
 		return nil
 	}
 	bestIndex, bestCapacity := 0, math.MaxInt
-	for index, buffer := range p.buffers {
-		if cap(buffer) >= capacity && cap(buffer) <= bestCapacity {
-			bestIndex, bestCapacity = index, cap(buffer)
+	for index := len(p.buffers) - 1; index >= 0 && bestCapacity >= 2*capacity; index-- {
+		if candidate := cap(p.buffers[index]); candidate >= capacity && candidate < bestCapacity {
+			bestIndex, bestCapacity = index, candidate
 		}
 	}
 	if bestCapacity == math.MaxInt {

@@ -6,19 +6,32 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBufferPoolKeepsTheNewestAndReturnsTheSmallestFit(t *testing.T) {
+func TestBufferPoolKeepsTheNewest(t *testing.T) {
 	var pool bufferPool
 	pool.put(make([]byte, maxRetainedBytes+1))
-	for factor := range 2*maxPooledCount + 1 {
-		pool.put(make([]byte, factor*minPooledBytes))
+	require.Empty(t, pool.buffers)
+	for index := range 2 * maxPooledCount {
+		pool.put(make([]byte, minPooledBytes+index))
 	}
 	require.Nil(t, pool.take(minPooledBytes-1))
-	require.Nil(t, pool.take(2*maxPooledCount*minPooledBytes+1))
-	require.Equal(t, (maxPooledCount+1)*minPooledBytes, cap(pool.take(minPooledBytes)))
+	require.Nil(t, pool.take(minPooledBytes+2*maxPooledCount))
+	for index := 2*maxPooledCount - 1; index >= maxPooledCount; index-- {
+		require.Equal(t, minPooledBytes+index, cap(pool.take(minPooledBytes)))
+	}
+	require.Nil(t, pool.take(minPooledBytes))
+}
+
+func TestBufferPoolReturnsTheSmallestFitIfNoneIsClose(t *testing.T) {
+	var pool bufferPool
+	for _, factor := range []int{4, 2, 1, 3} {
+		pool.put(make([]byte, factor*minPooledBytes))
+	}
+	require.Equal(t, minPooledBytes, cap(pool.take(minPooledBytes)))
+	require.Equal(t, 2*minPooledBytes, cap(pool.take(minPooledBytes)))
 
 	grown := pool.grow([]byte("kept"), minPooledBytes)
 	require.Equal(t, "kept", string(grown))
-	require.Equal(t, (maxPooledCount+2)*minPooledBytes, cap(grown))
+	require.Equal(t, 3*minPooledBytes, cap(grown))
 }
 
 // A store keeps log entries that alias their message, and counts only the entries' bytes.
