@@ -106,7 +106,7 @@ func TestColocatedStoresDivideTheCPUs(t *testing.T) {
 	cpus := []int{0, 1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 23}
 	require.Equal(t, map[string][]int{
 		"store-1": {0, 1, 2, 3}, "store-2": {4, 5, 6, 7}, "store-3": {20, 21, 22, 23},
-		"witness-1": {2, 3}, "witness-2": {6, 7}, "witness-3": {22, 23},
+		"witness-1": {3}, "witness-2": {7}, "witness-3": {23},
 	}, assignCPUs(cpus, &nodes, 2))
 	require.Nil(t, assignCPUs(cpus[:5], &nodes, 1))
 

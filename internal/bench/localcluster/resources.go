@@ -108,8 +108,8 @@ func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
 	return assigned
 }
 
-// assignColocatedCPUs divides cpus among the stores. Each witness shares those that the caches leave on as many stores
-// as there are per witness.
+// assignColocatedCPUs divides cpus among the stores. Each witness shares the last CPU of as many stores as there are per
+// witness, as docs/resources.md advises.
 func assignColocatedCPUs(cpus []int, layout *layout) map[string][]int {
 	storeCount := layout.countNodes(RoleStore)
 	if len(cpus) < storeCount*minCPUsPerStore || layout.countCaches(0, false) > 0 {
@@ -127,7 +127,7 @@ func assignColocatedCPUs(cpus []int, layout *layout) map[string][]int {
 		case RoleWitness:
 			for offset := range storesPerWitness {
 				share := getShare(index*storesPerWitness + offset)
-				assigned[node.Name] = append(assigned[node.Name], share[len(share)/2:]...)
+				assigned[node.Name] = append(assigned[node.Name], share[len(share)-1])
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func TestLoopsArePinnedOnlyIfTheProcessOwnsItsCPUs(t *testing.T) {
 	}
 	require.Equal(t, [][]int{{4}, {5}, {6}, {7}}, listCPUs(false, 4, 4))
 	require.Empty(t, listCPUs(false, 3, 0))
-	require.Equal(t, [][]int{{6, 7}, {4}, {5}}, listCPUs(true, 2, 0))
+	require.Equal(t, [][]int{{6}, {4}, {5}}, listCPUs(true, 2, 0))
 	require.Empty(t, listCPUs(true, 2, 2))
 	require.Empty(t, listCPUs(true, 1, 0), "a CPU quota or little memory")
 }

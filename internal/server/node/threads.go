@@ -60,7 +60,9 @@ func listPins(cpus []int, first, last *node) (pins []transport.Pin) {
 		return []transport.Pin{{Loop: last.loops[0], CPUs: cpus}}
 	case last.config.Role == wire.NodeRole_NODE_ROLE_CACHE && !isColocated && loopCount == len(cpus):
 	case isColocated && loopCount == len(cpus)/2 && last.config.Cache.ThreadCount == 0:
-		pins = append(pins, transport.Pin{Loop: first.loops[0], CPUs: cpus[loopCount:], HasPriority: true})
+		// The last CPU is left to a witness on this machine. Two loops that share their CPUs often queue on one of them.
+		storeCPUs := cpus[loopCount:max(len(cpus)-1, loopCount+1)]
+		pins = append(pins, transport.Pin{Loop: first.loops[0], CPUs: storeCPUs, HasPriority: true})
 	default:
 		return nil
 	}
