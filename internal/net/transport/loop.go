@@ -38,6 +38,9 @@ const pollGap = 2 * time.Microsecond
 // minParkTimeout keeps short timers precise: a parked loop can wake 1 ms late.
 const minParkTimeout = 4 * time.Millisecond
 
+// parkerDetachDelay is how long after its last park a loop detaches its parker, which bounds the cost of attaching it.
+const parkerDetachDelay = time.Second
+
 // ErrLoopClosed is returned by Call once the loop is closed.
 var ErrLoopClosed = errors.New("the event loop is closed")
 
@@ -89,6 +92,7 @@ type Loop struct {
 	now         time.Duration
 	wallTime    time.Time
 	yieldedAt   time.Duration
+	parkedAt    time.Duration
 	random      *rand.Rand
 	timers      timerHeap
 	deferred    []func()
@@ -287,6 +291,9 @@ func (l *Loop) pollForEvents() {
 }
 
 func (l *Loop) waitForEvents() {
+	if l.now-l.parkedAt >= parkerDetachDelay {
+		l.poller.parker.detach()
+	}
 	if l.reservation.isActive() {
 		l.pollForEvents()
 		return
@@ -306,8 +313,9 @@ func (l *Loop) waitForEvents() {
 	case timeout <= 0 || !l.inbox.trySleep():
 	case now < nextReadAt:
 		l.poller.wait(min(timeout, nextReadAt-now), false)
-	case isIdle && timeout >= minParkTimeout:
+	case isIdle && timeout >= minParkTimeout && l.poller.parker.attach() == nil:
 		l.poller.parker.park(timeout, l.pollSockets)
+		l.parkedAt = time.Since(clockOrigin)
 		return
 	default:
 		l.poller.wait(timeout, true)

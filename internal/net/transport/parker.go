@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -19,7 +18,9 @@ import (
 // a busy loop. So Go watches an outer instance, which watches the loop's only while it is parked.
 type parker struct {
 	innerFDs []int
-	outerFD  int
+	// isAttached is set while the outer instance has the inner ones, with or without an interest.
+	isAttached bool
+	outerFD    int
 	// outerFile owns outerFD.
 	outerFile *os.File
 	outerConn syscall.RawConn
@@ -32,10 +33,10 @@ func newParker(innerFDs ...int) (*parker, error) {
 	}
 	// os.NewFile registers only a non-blocking descriptor with Go's poller.
 	err = unix.SetNonblock(outerFD, true)
-	for _, innerFD := range innerFDs {
-		err = errors.Join(err, unix.EpollCtl(outerFD, unix.EPOLL_CTL_ADD, innerFD, &unix.EpollEvent{}))
-	}
 	p := &parker{innerFDs: innerFDs, outerFD: outerFD, outerFile: os.NewFile(uintptr(outerFD), "epoll")}
+	if err == nil {
+		err = p.attach()
+	}
 	if err == nil {
 		err = p.outerFile.SetReadDeadline(time.Time{}) // Fails if the registration did.
 	}
@@ -49,8 +50,34 @@ func newParker(innerFDs ...int) (*parker, error) {
 	return p, nil
 }
 
-// park calls poll, and again after each event of an inner instance, until it returns true or
-// timeout has passed. The timeout can be up to 1 ms late.
+// attach lets the loop park. It can fail for lack of kernel memory.
+func (p *parker) attach() error {
+	if p.isAttached {
+		return nil
+	}
+	p.isAttached = true
+	for _, innerFD := range p.innerFDs {
+		if err := unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_ADD, innerFD, &unix.EpollEvent{}); err != nil {
+			p.detach()
+			return os.NewSyscallError("epoll_ctl", err)
+		}
+	}
+	return nil
+}
+
+// detach is for a loop that will not park for a while. Even without an interest, the kernel passes each event on to
+// the outer instance, at the cost of whoever delivers the packet. But attach visits all sockets of the loop.
+func (p *parker) detach() {
+	if p.isAttached {
+		p.isAttached = false
+		for _, innerFD := range p.innerFDs {
+			_ = unix.EpollCtl(p.outerFD, unix.EPOLL_CTL_DEL, innerFD, nil) // fails only if attach has
+		}
+	}
+}
+
+// park requires attach. It calls poll, and again after each event of an inner instance, until it returns
+// true or timeout has passed. The timeout can be up to 1 ms late.
 func (p *parker) park(timeout time.Duration, poll func() bool) {
 	p.setInterest(unix.EPOLLIN)
 	defer p.setInterest(0)
