@@ -8,7 +8,7 @@ import (
 
 // entryBatcher is one loop's access to the entry table. It collects the gets and the updates of an
 // iteration, so that their cache misses overlap. A lookup sees every earlier update of the loop, and
-// other loops see an update before its iteration sends any reply.
+// other loops see an update by the end of its iteration.
 type entryBatcher struct {
 	// table and updater are nil if caching is off.
 	table   *entrytable.Table

@@ -244,6 +244,9 @@ func (l *Loop) runIteration() bool {
 	for _, socketEvent := range l.outboundEvents {
 		l.handleOutboundEvent(socketEvent)
 	}
+	if l.reservation.isActive() && len(l.inboundEvents) > 0 {
+		l.conns.flushAll() // The replies that peers have just completed need not wait for the new requests.
+	}
 	l.conns.handleInboundEvents(l.inboundEvents)
 	l.timers.runExpired(l.now)
 	for i := 0; i < len(l.deferred); i++ { //nolint:intrange // A callback may append.
