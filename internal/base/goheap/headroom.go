@@ -32,7 +32,10 @@ func KeepHeadroom(headroomBytes uint64) {
 // pacing orders the changes of the collector's settings.
 var pacing struct {
 	sync.Mutex
-	hasHeadroom bool
+	// headroomBytes is 0 unless KeepHeadroom is in effect.
+	headroomBytes uint64
+	// isDelegated is set while a collector starts the cycles, and GOGC is off.
+	isDelegated bool
 	// PostponeCollection has replaced GOGC and memoryLimit until the runtime has completed resumeCycle, unless that is 0.
 	resumeCycle uint64
 	memoryLimit int64
@@ -44,7 +47,7 @@ var pacing struct {
 func PostponeCollection(garbageBytes uint64) {
 	pacing.Lock()
 	defer pacing.Unlock()
-	if !pacing.hasHeadroom {
+	if pacing.headroomBytes == 0 {
 		return
 	}
 	debug.SetGCPercent(-1)
@@ -67,8 +70,8 @@ func readMetric(name string) uint64 {
 func adjustGCPercent(headroomBytes uint64) {
 	pacing.Lock()
 	defer pacing.Unlock()
-	pacing.hasHeadroom = true
-	if readMetric("/gc/cycles/total:gc-cycles") >= pacing.resumeCycle {
+	pacing.headroomBytes = headroomBytes
+	if !pacing.isDelegated && readMetric("/gc/cycles/total:gc-cycles") >= pacing.resumeCycle {
 		debug.SetGCPercent(computeGCPercent(readMetric("/gc/heap/live:bytes"), headroomBytes))
 		if pacing.resumeCycle != 0 {
 			pacing.resumeCycle = 0

@@ -75,6 +75,8 @@ type backgroundThreads struct {
 	loopThreads  []*pinnedThread
 	reservations []*reservation
 	steal        cpuset.StealMeter
+	// ignoresReservations is set during a garbage collection.
+	ignoresReservations atomic.Bool
 }
 
 func (b *backgroundThreads) listLoopThreadIDs() (ids []int) {
@@ -84,8 +86,11 @@ func (b *backgroundThreads) listLoopThreadIDs() (ids []int) {
 	return ids
 }
 
-// listFreeCPUs returns the CPUs that no loop has reserved.
+// listFreeCPUs returns the CPUs that the threads may use.
 func (b *backgroundThreads) listFreeCPUs() []int {
+	if b.ignoresReservations.Load() {
+		return b.cpus
+	}
 	return slices.DeleteFunc(slices.Clone(b.cpus), func(cpu int) bool {
 		return slices.ContainsFunc(b.reservations, func(r *reservation) bool { return r.isHeld.Load() && slices.Contains(r.cpus, cpu) })
 	})
@@ -187,4 +192,25 @@ func (l *Loop) logThreadError(err error) {
 	if err != nil {
 		l.config.Logger.Warn("cannot move threads between CPUs, which raises the tail latency", "error", err)
 	}
+}
+
+// PinnedLoad is the goheap.Load of the process of a loop that PinLoops has pinned. It is safe for concurrent use.
+type PinnedLoad struct{ Loop *Loop }
+
+// IsLoaded reports whether some loop of the process has reserved its CPUs.
+func (p PinnedLoad) IsLoaded() bool {
+	return slices.ContainsFunc(p.Loop.thread.others.reservations, (*reservation).isActive)
+}
+
+// RunCollection lets collect use the reserved CPUs too. On the others alone it takes twice as long, in which the write
+// barriers slow every loop, and a loop that the runtime has stopped waits for a thread that has no CPU.
+func (p PinnedLoad) RunCollection(collect func()) {
+	setSharing := func(isShared bool) {
+		others := p.Loop.thread.others
+		others.ignoresReservations.Store(isShared)
+		p.Loop.logThreadError(others.updateAffinity())
+	}
+	setSharing(true)
+	defer setSharing(false)
+	collect()
 }

@@ -22,7 +22,8 @@ const overshootDivisor = 6
 
 // memoryLimiter sets the runtime's memory limit after each garbage collection.
 type memoryLimiter struct {
-	maxBytes int64
+	// limitBytes is the runtime's current limit.
+	maxBytes, limitBytes int64
 	// borrowedBytes is memory that a storage engine has left to the heap.
 	borrowedBytes atomic.Int64
 	liveBytes     [liveSampleCount]int64
@@ -46,7 +47,10 @@ func (l *memoryLimiter) adjustLimit() {
 	}
 	overheadBytes := readBytes("/memory/classes/total") -
 		readBytes("/memory/classes/heap/objects") - readBytes("/memory/classes/heap/free") - readBytes("/memory/classes/heap/released")
-	debug.SetMemoryLimit(l.recordCycle(readBytes("/gc/heap/live"), overheadBytes))
+	if limit := l.recordCycle(readBytes("/gc/heap/live"), overheadBytes); limit != l.limitBytes { // The call stops the world.
+		l.limitBytes = limit
+		debug.SetMemoryLimit(limit)
+	}
 	runtime.AddCleanup(new(*byte), (*memoryLimiter).adjustLimit, l) // after the next cycle, as in adjustGCPercent
 }
 

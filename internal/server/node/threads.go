@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -44,7 +46,10 @@ func (p *Process) configureThreads() {
 	}
 	cpus, err := cpuset.GetAllowed()
 	if pins := listPins(cpus, first, last); err == nil && len(pins) > 0 {
-		err = transport.PinLoops(pins)
+		if err = transport.PinLoops(pins); err == nil && first != last {
+			// Like the other settings of the heap, it lasts as long as the process.
+			go goheap.RunCollector(context.Background(), transport.PinnedLoad{Loop: first.loops[0]})
+		}
 	}
 	if err != nil {
 		last.logger.Warn("cannot pin the event loops, which raises the tail latency", "error", err)
