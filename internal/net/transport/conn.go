@@ -72,6 +72,8 @@ type conn struct {
 	pendingInput []byte
 	// frames holds the plaintext of messages that have not been flushed.
 	frames []byte
+	// smallFrames is the empty buffer that a pooled one has replaced as frames, until the next write.
+	smallFrames []byte
 	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
 	backlog backlog
 	// sharedStream is nil until a worker sends a page.
@@ -113,7 +115,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 		return
 	}
 	var err error
-	oldCapacity := cap(c.frames)
+	oldFrames := c.frames
 	if c.frames, err = appendFrame(c.frames, message, &c.set.pool); err == nil && c.BufferedBytes() > maxBufferedBytes {
 		err = fmt.Errorf("%d unsent bytes exceed the limit of %d bytes", c.BufferedBytes(), maxBufferedBytes)
 	}
@@ -122,7 +124,10 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 		c.fail(err)
 		return
 	}
-	if cap(c.frames) != oldCapacity {
+	if cap(c.frames) != cap(oldFrames) {
+		if cap(oldFrames) < minPooledBytes && cap(c.frames) >= minPooledBytes {
+			c.smallFrames = oldFrames[:0]
+		}
 		c.chargeBuffers()
 	}
 	c.set.counts.sentMessages++
@@ -197,7 +202,7 @@ func (c *conn) release() {
 	} else if c.cancelDial != nil {
 		c.cancelDial()
 	}
-	c.socket, c.decoder, c.frames, c.backlog = noSocket, frameDecoder{}, nil, backlog{}
+	c.socket, c.decoder, c.frames, c.smallFrames, c.backlog = noSocket, frameDecoder{}, nil, nil, backlog{}
 	c.pendingInput = nil
 }
 
@@ -301,9 +306,11 @@ func (c *conn) flush() {
 func (c *conn) writeOutput() (err error) {
 	data := c.frames
 	c.frames, c.needsStream = c.frames[:0], false
-	if cap(data) >= minPooledBytes || c.isClient() && c.lease.IsBudgetLow() {
+	if isBudgetLow := c.isClient() && c.lease.IsBudgetLow(); isBudgetLow || cap(data) >= minPooledBytes {
 		// Thousands of connections that each kept a large buffer would hold gigabytes.
-		c.frames = nil
+		if c.frames, c.smallFrames = c.smallFrames, nil; isBudgetLow {
+			c.frames = nil
+		}
 		defer c.set.pool.put(data)
 	}
 	if len(data) == 0 && !c.hasTLSOutput && c.backlog.Len() == 0 {

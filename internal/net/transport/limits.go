@@ -83,7 +83,7 @@ func (c *conn) chargeBuffers() {
 	if !c.isClient() && !c.isForwarder {
 		return
 	}
-	byteCount := cap(c.frames) + c.backlog.Cap() + cap(c.decoder.payload) + cap(c.pendingInput)
+	byteCount := cap(c.frames) + cap(c.smallFrames) + c.backlog.Cap() + cap(c.decoder.payload) + cap(c.pendingInput)
 	if c.tls != nil {
 		byteCount += c.tls.stream.bufferBytes
 	}
