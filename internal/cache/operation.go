@@ -58,7 +58,7 @@ type operationState struct {
 	routesVersion uint64
 	// forwardCache has the current attempt if isForwarded. It is nil if another worker has it.
 	forwardCache *remoteCache
-	// backlogAdvancedAt is the latest lateAnswer of an operation that arrived no later.
+	// backlogAdvancedAt is the latest lateAnswer of an operation that arrived no later, plus the lateness of the polls since.
 	backlogAdvancedAt time.Duration
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
@@ -127,8 +127,10 @@ func (o *operation) poll(now time.Duration) {
 type lateAnswer struct{ arrivedAt, answeredAt time.Duration }
 
 // checkBacklogProgress reports whether the operations ahead of o are still being answered, as in a burst on a slow machine.
-// Each poll calls it, so that the answer to a later operation, which has passed them, hides no progress.
+// Each poll calls it, so that the answer to a later operation, which has passed them, hides no progress. The time by which
+// the loop itself is late shows nothing about the destination, and does not count.
 func (o *operation) checkBacklogProgress(now time.Duration) bool {
+	o.backlogAdvancedAt = min(now, max(o.backlogAdvancedAt, o.arrivedAt)+o.worker.poller.lateness)
 	if o.target != nil && o.target.lateAnswer.arrivedAt <= o.arrivedAt {
 		o.backlogAdvancedAt = max(o.backlogAdvancedAt, o.target.lateAnswer.answeredAt)
 	}

@@ -257,3 +257,19 @@ func TestWriteThatGetsNoCreditIsRefusedWithoutEffect(t *testing.T) {
 	}
 	h.requireCode(last, wire.Code_CODE_RESOURCE_EXHAUSTED)
 }
+
+// See journal/bugs/batch-shed-on-slow-machine.md.
+func TestPauseOfTheCacheItselfFailsNoGet(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	release := h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest() != nil })
+	c := h.startGet("cold")
+	h.world.RunFor(time.Millisecond)
+	process := h.cache.workers[0].loop.(*simloop.Process)
+	process.Pause()
+	h.world.RunFor(maxAge + stallAge)
+	process.Resume()
+	h.world.RunFor(10 * time.Millisecond)
+	release()
+	h.requireSuccess(c)
+}

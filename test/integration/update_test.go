@@ -4,14 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -62,25 +60,6 @@ func TestUpdatedObjectSurvivesBackupAndRestore(t *testing.T) {
 
 var retryableCodes = []string{"unavailable", "deadline_exceeded", "resource_exhausted"}
 
-// repeatBatch sends request until one response has no retryable error among its first requiredCount results. A cache
-// gives up on an operation after 1 s, which a starved process can exceed.
-func repeatBatch(t *testing.T, service zephyrv1connect.MetadataServiceClient, request *zephyrv1.BatchRequest, requiredCount int) (results []*zephyrv1.BatchResult) {
-	t.Helper()
-	waitUntil(t, "the batch has its results", func() error {
-		response, err := service.Batch(t.Context(), connect.NewRequest(request))
-		require.NoError(t, err)
-		results = response.Msg.Results
-		require.Len(t, results, len(request.Operations))
-		for index, result := range results[:requiredCount] {
-			if slices.Contains(retryableCodes, result.GetError().GetCode()) {
-				return fmt.Errorf("operation %d: %v", index, result.GetError())
-			}
-		}
-		return nil
-	})
-	return results
-}
-
 func TestBatchOutlastsAnUnavailableRange(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Cells: 2, Caches: 1})
@@ -111,9 +90,10 @@ func TestBatchOutlastsAnUnavailableRange(t *testing.T) {
 	protocols.SetUnencryptedHTTP2(true)
 	url := "http://" + cluster.Endpoints()[0]
 	grpcService := zephyrv1connect.NewMetadataServiceClient(&http.Client{Transport: &http.Transport{Protocols: &protocols}}, url, connect.WithGRPC())
-	objects := repeatBatch(t, grpcService, gets, keys.MaxBatchOperations)
+	objects, err := grpcService.Batch(newContext(t), connect.NewRequest(gets))
+	require.NoError(t, err)
 	for index, result := range results {
-		require.Equal(t, result.Put.Object.Revision, objects[index].GetGet().GetObject().GetRevision(), objects[index].GetError())
+		require.Equal(t, result.Put.Object.Revision, objects.Msg.Results[index].GetGet().GetObject().GetRevision(), objects.Msg.Results[index].GetError())
 	}
 	printed := cluster.runClientCommand("batch", "--json", writeInput(t, `{"operations":[{"get":{"bucket":"clips","key":"`+formatKey(999)+`"}}]}`))
 	require.True(t, json.Valid([]byte(printed.requireSuccess(t))))
@@ -124,10 +104,10 @@ func TestBatchOutlastsAnUnavailableRange(t *testing.T) {
 		require.NoError(t, cluster.Kill(name))
 	}
 	service := zephyrv1connect.NewMetadataServiceClient(http.DefaultClient, url, connect.WithProtoJSON())
-	for index, operation := range deletes.Operations {
-		operation.GetDelete().RequestId, operation.GetDelete().FirstSentAt = fmt.Sprint(index), timestamppb.Now()
-	}
-	for index, result := range repeatBatch(t, service, deletes, boundaryIndex) {
+	response, err := service.Batch(t.Context(), connect.NewRequest(deletes))
+	require.NoError(t, err)
+	require.Len(t, response.Msg.Results, keys.MaxBatchOperations)
+	for index, result := range response.Msg.Results {
 		if index < boundaryIndex {
 			require.Nil(t, result.GetError())
 			require.Equal(t, formatKey(index), result.GetDelete().Previous.Key)
