@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	methodtable "github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 // method is one of the core's operations, with a pool of its calls.
@@ -43,8 +44,9 @@ type call[Request, Result any] struct {
 
 // callState is the part of a call that is the same for all methods.
 type callState struct {
-	member  *member
-	timeout time.Duration
+	member *member
+	// deadline is on the clock of the loop, so that the wait for a busy loop counts.
+	deadline time.Duration
 	// begin runs on the loop. It is bound once.
 	begin func()
 	// finished has capacity 1. Unless the caller cancels the call, it receives nil or the error once.
@@ -70,15 +72,22 @@ func (m *method[Request, Reply, Result]) allocateCall() *call[Request, Result] {
 		c.result = m.retain(reply)
 		c.finished <- nil
 	}
-	c.begin = func() { c.member.running.add(&c.callState, m.start(c.member.core, &c.request, c.timeout, done)) }
+	c.begin = func() {
+		if timeout := c.deadline - c.member.loop.Now(); timeout > 0 {
+			c.member.running.add(&c.callState, m.start(c.member.core, &c.request, timeout, done))
+		} else {
+			c.finished <- newContextError(context.DeadlineExceeded)
+		}
+	}
 	return c
 }
 
 // execute runs c, whose request is set, on client, and waits for its result. It takes ownership of c.
 func (m *method[Request, Reply, Result]) execute(ctx context.Context, client *Client, c *call[Request, Result]) (result Result, err error) {
 	picked := client.members[client.group.PickMember(c.getTarget(&c.request))]
-	c.member, c.timeout = picked, getTimeout(ctx)
-	if err := ctx.Err(); err != nil || c.timeout <= 0 {
+	timeout := getTimeout(ctx)
+	c.member, c.deadline = picked, transport.ReadLoopClock()+timeout
+	if err := ctx.Err(); err != nil || timeout <= 0 {
 		return result, newContextError(cmp.Or(err, context.DeadlineExceeded))
 	}
 	if !picked.loop.TryPost(c.begin) {

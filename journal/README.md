@@ -230,6 +230,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The backlog in Go clients outlasted a flood](bugs/client-backlog-outlasts-flood.md)
 - [A chosen bucket name shared another account's queue in a client](bugs/client-hashes-accounts-with-public-key.md)
 - [A client failed for good after nine adjacent cells were removed](bugs/client-keeps-span-of-removed-cell.md)
+- [The Go client started calls that had expired](bugs/client-starts-expired-calls.md)
 - [Errors outlasted a flood because two waits in the client added up](bugs/client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)
 - [Garbage collectors starved all other requests of a cache with a low limit](bugs/collectors-starve-progress-check.md)
