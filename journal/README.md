@@ -560,6 +560,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One operation for an unavailable range makes later batches fail as a whole](bugs/waiting-operation-holds-batch-memory.md)
 - [Listings of an unavailable range fail those of healthy ranges](bugs/waiting-pages-hold-memory.md)
 - [A waiting proxy never reloaded its certificates](bugs/waiting-proxy-ignores-certificates.md)
+- [A move was abandoned because its range's writes waited](bugs/waiting-writes-abandon-move.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
 - [A write was proposed just after the end of its retry window](bugs/write-after-end-of-window.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)

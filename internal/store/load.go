@@ -200,8 +200,10 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	decision := l.load.tracker.Evaluate(elapsed, d, environment)
 	l.load.readsPerSecond, l.load.writesPerSecond, l.load.scanShare = decision.ReadsPerSecond, decision.WritesPerSecond, decision.ScanShare
 	m.reporter.markLoadChanged(d.RangeId)
-	l.execute(l.HandleRate(decision.ReadsPerSecond + decision.WritesPerSecond))
-	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {
+	if l.writes.runningCost == 0 { // The rate counts proposals, so it also falls while writes wait.
+		l.execute(l.HandleRate(decision.ReadsPerSecond + decision.WritesPerSecond))
+	}
+	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil || l.IsMoving() {
 		m.markActive(l)
 	}
 	if decision.LoadShares != nil {

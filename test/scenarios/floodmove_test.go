@@ -42,3 +42,31 @@ func TestFloodWaitsForItsMoveOnlyFromASaturatedStoreAndNotForLong(t *testing.T) 
 		})
 	}
 }
+
+func TestMoveForLoadEndsWithItsLoadAndNotWhileItsWritesWait(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasEnded=", hasEnded), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{StoreCount: 4, Store: store.Config{MemoryBytes: 1 << 30, DisableLoadSplits: true}})
+			s.putValue(leftKey)
+			flood := s.newPutTenant(s.writerCache, largeBucket, false, 2000)
+			s.runTenants(1600*time.Millisecond, flood)
+			leader, follower, _ := s.getReplicas(leftKey)
+			receiver := s.getSpareStores(leftKey)[0]
+			chunks := s.holdSnapshotChunks(receiver)
+			move := s.startReconfiguration(s.getRoute(leftKey), &wire.Reconfigure{Stores: getMembers([]*node{leader, follower, receiver}), IsForLoad: true}, callTimeout)
+			s.runTenants(200*time.Millisecond, flood)
+
+			if hasEnded {
+				flood.rate = 0
+			}
+			// The leader can propose only a few more entries, as on a store whose followers lack CPU time.
+			appends := s.holdRaftMessages(func(m raftMessage) bool { return !hasEnded && len(m.Entries) > 0 })
+			s.runTenants(1500*time.Millisecond, flood)
+			appends.release()
+			chunks.release()
+			s.runTenants(time.Second, flood)
+			failure := s.waitForReply(move).GetError()
+			require.Equal(t, hasEnded, failure != nil, "%v", failure)
+		})
+	}
+}
