@@ -275,3 +275,7 @@ The default layout took 32 µs per operation, now that a loop with distant peers
 ## Run 22: affinity between machines
 
 **Question.** A cache offers [affinity](colocation.md) only from 40,000 requests per second and loop on, which no fleet reaches. With it, a proxy would need two of a cell's six caches. Does that lower the packets and the get p99 at the full rate?
+
+## Run 23: a rehearsal
+
+**Question.** In run 22, two of the three caches beside the flood lost half of their time to their hosts, and other accounts failed. Do they still, now that a slow cache does not count as a replacement? Do the scripts of the full size work with the newest build, faults and read-back included?

@@ -75,11 +75,12 @@ func (a *affinity) markCaches(hasAffinity bool) {
 	}
 }
 
-// findCache returns the first healthy cache with a replica for o, or nil. It prefers one with a held batch, whose packet o can share.
+// findCache returns the first healthy cache with a replica for o and no flood, or nil. It prefers one with a held batch,
+// whose packet o can share.
 func (a *affinity) findCache(o *Operation, now time.Duration) (first *cacheConn) {
 	for _, cache := range a.order {
 		switch {
-		case slices.Contains(o.remoteCaches, cache), !cache.health.CheckHealth(now):
+		case slices.Contains(o.remoteCaches, cache), cache.isFlooded(), !cache.health.CheckHealth(now):
 		case len(cache.batch.operations) > 0:
 			return cache
 		case first == nil:

@@ -12,9 +12,16 @@ const (
 	// minCachesBesideFlood healthy caches must remain, of which minUnfloodedCaches are not flooded. A flood of all stores
 	// would otherwise only cost hits.
 	minCachesBesideFlood, minUnfloodedCaches = 3, 2
+	// A cache that is maxLatencyExcess slower than the flooded one does not count. The other accounts would wait for its credit.
+	maxLatencyExcess = 50 * time.Millisecond
 )
 
 func (c *cacheConn) isFlooded() bool { return c.loop.Now() < c.floodEndsAt }
+
+// getLastLatency is like getExpectedLatency, but also has a result for a cache that is being avoided.
+func (c *cacheConn) getLastLatency() time.Duration {
+	return c.health.Latency.GetMean() + c.sender.GetSendInterval()/2
+}
 
 // avoidFloodedCache follows a reply with wire.Message.is_store_flooded, to a request for cell.
 func (r *router) avoidFloodedCache(cache *cacheConn, cell uint32) {
@@ -22,12 +29,14 @@ func (r *router) avoidFloodedCache(cache *cacheConn, cell uint32) {
 	if cache.floodEndsAt = now + floodMemory; !cache.health.CheckHealth(now) {
 		return
 	}
-	healthyCount, unfloodedCount := 0, 0
+	healthyCount, unfloodedCount, maxLatency := 0, 0, cache.getLastLatency()+maxLatencyExcess
 	for _, address := range r.cells.GetCell(cell).GetCacheAddresses() {
-		if other := r.cachesByAddress[address]; other != nil && other != cache && other.health.CheckHealth(now) {
-			if healthyCount++; !other.isFlooded() {
-				unfloodedCount++
-			}
+		other := r.cachesByAddress[address]
+		if other == nil || other == cache || !other.health.CheckHealth(now) || other.getLastLatency() > maxLatency {
+			continue
+		}
+		if healthyCount++; !other.isFlooded() {
+			unfloodedCount++
 		}
 	}
 	if healthyCount >= minCachesBesideFlood && unfloodedCount >= minUnfloodedCaches {

@@ -15,13 +15,14 @@ import (
 func TestClientLeavesFloodedCachesWhileEnoughOthersRemain(t *testing.T) {
 	const gap, callCount = time.Millisecond, 10_000
 	for name, test := range map[string]struct {
-		listed, flooded, remote, crashed string
+		listed, flooded, remote, crashed, slow string
 		// expectedShare is that of the flooded caches together.
 		expectedShare float64
 	}{
 		"three of six":                    {listed: "a b c e f g", flooded: "a b c"},
 		"those with the replicas":         {listed: "a b c e f g", flooded: "a b c", remote: "e f g"},
 		"beside a lost cache":             {listed: "a b c e f g", flooded: "a b c", remote: "e f", crashed: "g", expectedShare: 1.0 / 3},
+		"beside slow caches":              {listed: "a b c e f g", flooded: "a b c", slow: "e f g", expectedShare: 1},
 		"five of six":                     {listed: "a b c e f g", flooded: "a b c e f", expectedShare: 5.0 / 6},
 		"one of a cell with three caches": {listed: "a b c", flooded: "a", expectedShare: 1.0 / 3},
 	} {
@@ -36,6 +37,9 @@ func TestClientLeavesFloodedCachesWhileEnoughOthersRemain(t *testing.T) {
 		}
 		if test.crashed != "" {
 			f.caches[test.crashed].Crash(true)
+		}
+		for _, address := range strings.Fields(test.slow) {
+			f.world.SetLinkDelay(address, "client", 2*maxLatencyExcess)
 		}
 		isFlooding := true
 		f.respond = func(cache string) *wire.Message {
