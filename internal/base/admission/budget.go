@@ -94,6 +94,11 @@ func (b *FairBudget) TryAcquire(holding Holding) bool {
 	return true
 }
 
+// IsHeavy reports whether holder has at least half of the mean cost of the holders that have not stalled.
+func (b *FairBudget) IsHeavy(holder Holder) bool {
+	return 2*b.GetCost(holder)*b.runningCosts.Len() >= b.totalCost-b.stalledCost
+}
+
 // GetCost returns what holder holds.
 func (b *FairBudget) GetCost(holder Holder) int { return b.getCosts(holder).Get(holder.getKey()) }
 

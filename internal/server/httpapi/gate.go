@@ -33,6 +33,7 @@ type gate struct {
 	largeShares largeShares
 	// activeCount counts the tickets in ticketActive.
 	activeCount atomic.Int32
+	runQueue    runQueueMeter
 
 	mutex  sync.Mutex
 	queue  *admission.Queue[*ticket]
@@ -71,6 +72,8 @@ type ticket struct {
 	// memory is held from the start to the end. These two are guarded by the gate's mutex.
 	memory     admission.Holding
 	hasStarted bool
+	// periodCount is that of the gate's runQueue at the start.
+	periodCount uint32
 	// These are reserved in lease from the start, so that a call without memory waits in the queue instead of being refused.
 	// Whoever swaps one with 0 must release it.
 	reservedInputBytes, reservedReplyBytes atomic.Int32
@@ -146,7 +149,7 @@ func (g *gate) tryStart(t *ticket) admission.Verdict {
 	}
 	t.reservedInputBytes.Store(int32(t.inputBytes))
 	t.reservedReplyBytes.Store(int32(t.replyBytes))
-	t.flow, t.hasStarted = g.limits.Spend(t.work), true
+	t.flow, t.hasStarted, t.periodCount = g.limits.Spend(t.work), true, g.runQueue.periodCount
 	t.call.Start(t)
 	return admission.Started
 }
@@ -166,6 +169,9 @@ func (g *gate) tryStartWaiting(t *ticket, _ time.Duration) admission.Verdict {
 
 // serveQueue needs the mutex, and releases it.
 func (g *gate) serveQueue() {
+	if g.runQueue.isLong() && g.activeCount.Load() < maxActiveCount {
+		g.runQueue.recordShortQueue(time.Since(g.origin))
+	}
 	if !g.queue.IsEmpty() {
 		g.queue.Serve(time.Since(g.origin), g.tryStartWaiting)
 	}
@@ -202,8 +208,8 @@ func (t *ticket) pause() {
 
 // resume may be called on any goroutine.
 func (t *ticket) resume() {
-	if t != nil && t.state.CompareAndSwap(ticketPaused, ticketActive) {
-		t.gate.activeCount.Add(1)
+	if t != nil && t.state.CompareAndSwap(ticketPaused, ticketActive) && t.gate.activeCount.Add(1) == longRunQueueCount {
+		t.gate.runQueue.recordLongQueue(time.Since(t.gate.origin))
 	}
 }
 
@@ -228,13 +234,26 @@ func (t *ticket) release() {
 	case ticketActive:
 		g.activeCount.Add(-1)
 	}
+	t.settleCredit()
 	g.memory.Release(t.memory)
 	if byteCount := t.reservedInputBytes.Swap(0) + t.reservedReplyBytes.Swap(0); byteCount > 0 {
 		t.lease.Release(int(byteCount))
 	}
-	if queueWait := time.Duration(t.queueWait.Load()); queueWait == 0 {
+}
+
+// settleCredit charges the wait in the run queue only to the accounts that have most of the running calls. Less credit for
+// another would not shorten it.
+func (t *ticket) settleCredit() {
+	g, queueWait := t.gate, time.Duration(t.queueWait.Load())-1
+	if queueWait < 0 {
 		t.flow.Refund()
-	} else if g.limits.Settle(t.flow, queueWait-1, time.Since(g.origin)) {
+		return
+	}
+	now := time.Since(g.origin)
+	if wait := g.runQueue.getWait(t.periodCount, now); wait > queueWait && g.memory.IsHeavy(t.memory.Holder) {
+		queueWait = wait
+	}
+	if g.limits.Settle(t.flow, queueWait, now) {
 		g.scheduleSweep()
 	}
 }
