@@ -467,6 +467,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A store that restarted with less memory exceeded it](bugs/replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bugs/replayed-client-hello.md)
 - [The replicator exited at the same change on every start](bugs/replicator-stops-at-history.md)
+- [A flood of puts over HTTP/2 fails a few calls of other accounts](bugs/replies-keep-the-cpu.md)
 - [Large replies queued without a bound on their delay](bugs/reply-queues.md)
 - [More requests took a node past its memory](bugs/request-paths-exceed-memory.md)
 - [After a restart, each snapshot read all deduplication records of its store](bugs/restart-slows-snapshots.md)

@@ -96,3 +96,25 @@ Those calls also delay the cache's loop. In floods of puts, the slow-request log
 The paced reads were measured alone, as a candidate for removal. Side by side, gets through `grpc-frames` were served 81% with them and 73% without. Puts through `net/http` had no quiet failure with them, and 34 without, when that caller stalled. Listings did not differ. They stay, and so the count of tuned values has not fallen.
 
 Without a goroutine for each call, an answer would cost about a third, by estimate. That serves far more calls, but raises r to 0.2. It is the better next step for the product, and the worse one for this ratio.
+
+## The wait in the run queue
+
+The quiet failures beside puts were traced with `grpc-frames` and 8 connections, on a shared Xeon host. All nodes had one CPU, of which busy loops took about 43% in the rows marked slow. A flood's call then spent 280 to 320 ms in the backend, with a queue wait of about 0: its time went to run queues, which no grant shows. The cache answered thousands of calls at once, and no call could start until they had all run. Quiet calls were refused in the gate meanwhile, or timed out in the cache.
+
+| Attempt | Quiet failures, slow | Why |
+| --- | --- | --- |
+| None | 13 | |
+| Replies wait in a list while 64 calls need a CPU, and pass before new calls | 1 and 12 | The loop runs sooner, but as many calls run, and the gate starts none while the list drains. |
+| Replies wait in the gate's queue, and that wait counts against their flow | 31 | The first reply of each burst has no wait, so the flow's limit probably never fell. |
+| The length of the whole burst counts, for each call of a heavy account that has met it | 0, 0 | In a model the CPU was then idle for up to 19% of the time. |
+| The same, only for the calls that were running during the burst. Calls that had waited in the gate through it had been charged too. | 0, 0 | Chosen. The model serves 98%. |
+
+These are floods of puts for 20 s, with both builds side by side and their CPUs swapped between rows.
+
+| Servers | Served per second: before, after | Quiet failures | Quiet p50, ms |
+| --- | --- | --- | --- |
+| Slow | 15,900, 17,200 | 3, 0 | 327, 259 |
+| A whole CPU | 29,700, 31,700 | 6, 0 | 166, 125 |
+| Slow | 15,800, 15,700 | 30, 0 | 403, 260 |
+
+That is 84 to 91% of each run's capacity, and was 77 to 97%, so puts still miss 90% on this host. With the last attempt but one, floods of gets were served 49 and 62%, against 50 and 52%. Their bound stands. The callers with `net/http` could not be measured, because three CPUs let them offer only 1.3 to 2.3 times the capacity.

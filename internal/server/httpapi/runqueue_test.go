@@ -95,6 +95,7 @@ func TestFloodThatWaitsOnlyForACPUFailsNoCallOfAQuietAccount(t *testing.T) {
 		offerLoad(5)
 		successCount, quietFailureCount := cpu.successCount.Load(), cpu.quietFailureCount.Load()
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		require.Zero(t, quietFailureCount)
 		require.Greater(t, successCount, 5*capacity*9/10)
 	})
