@@ -509,6 +509,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An old damaged disk undid the deletes of an intact one](bugs/salvage-undoes-deletes-of-intact-disk.md)
 - [A salvage or a partial backup verifies every file from one process](bugs/salvage-verifies-in-one-process.md)
 - [Caches without enough CPU served almost nothing](bugs/saturated-caches.md)
+- [A page of a scan began a key without its newest version](bugs/scan-page-omits-newest-version.md)
 - [A scan counted a promoted version several times](bugs/scan-repeats-promoted-version.md)
 - [A lifecycle rule deleted a version that had just been current](bugs/scan-token-outlives-promotion.md)
 - [A second restore issued lower versions than the first cluster](bugs/second-restore-lowers-versions.md)

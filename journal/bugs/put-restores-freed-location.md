@@ -22,6 +22,9 @@ location that the key has enqueued tells a stale one from a new one. That record
 acknowledgement the range otherwise equals one that never had the location. No store with bounded space can keep it. Checking only the entries that are still in the queue would add a seek to every put, and would
 end its protection just when the bytes are freed. The listing withholds a location that was written back, so a loss needs a read that is older than the collectors' `min_age`.
 
+A second independent model-run test found that a location which `DeleteVersion` enqueues is never remembered. That is open, and no fix has been tried. It would rewrite the key's current
+object at each such deletion, without a new revision, and would still miss a key whose latest version is a delete marker.
+
 The listing's limit for large keys has [its own entry](garbage-of-large-key.md).
 
 **Cost.** 11 bytes for an object's first enqueued location, and 8 for each further one, which is at most 35 for one that was only put. In three alternating runs on a shared machine, evaluating a plain put took 34 to 42 ns before and 41 to 42 ns after the change for puts, and one with `enqueue_previous` 0.3 and 0.9 µs. Encoding an object of a response takes 3 to 12 ns more. A garbage listing makes three more seeks per key, which raised its time in the store from 1.5 to 5.4 µs per entry, with 100,000 keys in memory.

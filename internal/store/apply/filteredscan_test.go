@@ -244,6 +244,20 @@ func TestScanHasEachVersionOnceWhileOthersAreWritten(t *testing.T) {
 	}
 }
 
+func TestScanPageStartsAKeyWithItsNewestVersion(t *testing.T) {
+	for _, latest := range []*wire.Write{newVersionedPut("b"), encodeWrite("b", writeop.EncodeDelete, &zephyrv1.DeleteRequest{Versioning: enabled})} {
+		s := newVersionedStore(t)
+		s.applyWrites(1, newVersionedPut("a"), newVersionedPut("b"), latest)
+		var newestVersion uint64
+		objects := s.scanAllPages(&zephyrv1.ScanRequest{IncludesHistory: true, MaxKeys: 1}, func() {
+			if newestVersion == 0 {
+				newestVersion = s.applyWrites(1, newVersionedPut("b"))[0].Version
+			}
+		}).Objects
+		require.Equal(t, newestVersion, objects[1].Version)
+	}
+}
+
 func TestScanKeepsTheNoncurrentTimeWhileItsCallerRemovesVersions(t *testing.T) {
 	for seed := range uint64(2) {
 		s, noncurrentSeconds := newStoreOfSeed(t, seed), []int64{}

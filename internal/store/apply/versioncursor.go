@@ -236,7 +236,9 @@ func (c *versionCursor) seekHistory(target []byte) {
 // getResumePosition returns the start of a cursor that continues at the current version, or where advance has returned false.
 func (c *versionCursor) getResumePosition() []byte {
 	nextKey := c.end
-	if c.isObjectNext() {
+	if c.source == &c.history && c.isLatest { // The next page also has the versions that this key gets meanwhile.
+		nextKey = c.key
+	} else if c.isObjectNext() {
 		nextKey = c.objects.key
 	} else if c.history.key != nil {
 		return c.getHistoryPosition()
