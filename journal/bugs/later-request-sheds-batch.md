@@ -8,7 +8,7 @@
 
 **Fix.** A standing queue is an overload only once it has grown by half, or has held over 2,000 requests in all. Each operation remembers the progress that its polls have seen.
 
-**Wrong guess:** that the count of 2,000 suffices. A flood of 200 writes per second then counted as a burst for 10 s, and `TestFloodLetsAReturningFollowerCatchUp` failed in 14 of 16 seeds.
+**Wrong guess:** that the count of 2,000 suffices. A flood of 200 writes per second then counted as a burst for 10 s, and `TestFloodLetsAReturningFollowerCatchUp` failed in 14 of 16 seeds. With the growth too, a flood through the HTTP gate lost a tenth of its goodput: its credit made it arrive in bursts of about 1,000, which waited until they timed out. So a queue now allows no burst for 2 s after an overload.
 
 **Cost.** 8 bytes for each operation in a cache.
 

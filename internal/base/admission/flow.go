@@ -51,8 +51,8 @@ func (b *backlog) recordShedding() {
 }
 
 // isOverloaded reports whether b is standing, and is no burst: it keeps growing, or has held more than a burst can have.
-func (b *backlog) isOverloaded() bool {
-	return b.lateness.isStanding && (b.itemCount > b.burstLimit || b.itemCount+b.lateCount > maxBurstCount)
+func (b *backlog) isOverloaded(allowsBurst bool) bool {
+	return b.lateness.isStanding && (!allowsBurst || b.itemCount > b.burstLimit || b.itemCount+b.lateCount > maxBurstCount)
 }
 
 // isHeavyPartOf reports whether b has at least half of the mean cost of the partCount parts of total.

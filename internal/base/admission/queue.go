@@ -66,6 +66,8 @@ type Queue[T any] struct {
 	rounds    [ClassCount]round[T]
 	// sweepDueAt is when removeExcess may find an overdue entry, and sweptAt when it has last run.
 	sweepDueAt, sweptAt time.Duration
+	// burstsAllowedAt is overloadMemory after the last refusal for a standing queue.
+	burstsAllowedAt time.Duration
 	// deadlineBound is at most the earliest deadline.
 	deadlineBound time.Duration
 }

@@ -16,6 +16,8 @@ const (
 	maxBurstCount = 2 * keys.MaxBatchOperations
 	// A standing queue that grows to maxBurstGrowthPercent is an overload too, because work keeps arriving faster than it starts.
 	maxBurstGrowthPercent = 150
+	// For overloadMemory after an overload, every standing queue is one. Credit makes a flood arrive in bursts about a second apart.
+	overloadMemory = 2 * time.Second
 	// SweepInterval is how often a Queue looks for work to shed. Its owner calls Serve at least that often
 	// while the queue is not empty.
 	SweepInterval = 10 * time.Millisecond
@@ -110,8 +112,15 @@ func (q *Queue[T]) isOverdue(r *round[T], a *account[T], f *flow[T], now time.Du
 	if now >= head.deadline || f.hasExpired && wait >= (head.deadline-head.pushedAt)/expiredFlowDivisor {
 		return true
 	}
-	isOverloaded := f.isOverloaded() || a.isOverloaded() || r.isOverloaded()
-	return wait >= q.maxWait && !f.wasPaused && isOverloaded && a.isHeavyPartOf(&r.backlog, r.accountCount)
+	if wait < q.maxWait || f.wasPaused || !a.isHeavyPartOf(&r.backlog, r.accountCount) {
+		return false
+	}
+	allowsBurst := now >= q.burstsAllowedAt
+	isOverloaded := f.isOverloaded(allowsBurst) || a.isOverloaded(allowsBurst) || r.isOverloaded(allowsBurst)
+	if isOverloaded {
+		q.burstsAllowedAt = now + overloadMemory
+	}
+	return isOverloaded
 }
 
 // dropEmptyFlows also drops the empty accounts that have no debt.

@@ -134,6 +134,7 @@ func (c *gatedCluster) offerLoad(rate int, duration time.Duration) putCounts {
 		}
 		c.RunFor(floodStep)
 		time.Sleep(floodStep)
+		synctest.Wait() // The gate's timer would otherwise race with the next step.
 	}
 	return c.counts
 }
