@@ -538,7 +538,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Two intact stores deleted the right half of a split](bugs/split-last-copy.md)
 - [A crash during an import stopped a range for good](bugs/staged-files-deleted-during-replay.md)
 - [The benchmark of a stale cache could end before its first check](bugs/stale-marker-ends-mutant-benchmark.md)
-- [A short stall of a busy cache leaves a backlog of seconds](bugs/stall-leaves-backlog.md)
+- [A short stall of a busy cache left a backlog of seconds](bugs/stall-leaves-backlog.md)
 - [A short stall moved the ranges of a busy cell](bugs/stall-moves-ranges.md)
 - [All caches failed `/readyz` while the system range could not commit](bugs/stalled-controller-unreadies-caches.md)
 - [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)

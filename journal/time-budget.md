@@ -151,7 +151,7 @@ The three stores ended the preload together after 11.1 s, reached their rate aft
 - **Single bad seconds decide a run.** The median second met the get limit throughout all three runs of 300 s at 600,000. The seconds with a get p99 over 8 ms were at least 25 with seed 1, 13 with seed 2 and 15 with seed 3.
 - **Eight of them in each run are 35 to 43 s apart,** which is the period of the generator's collections: seed 3 had them at 17, 54, 91, 128, 165, 203, 243 and 282 s. The traced run's collection took 302 ms and made sends 6 ms late. The generator allocates 133 MB/s, of which the text of keys is over a quarter.
   This was found after the code was final. It is the first thing to fix, and it would change the measurement and not the servers.
-- **The other bad seconds** come in groups of up to three, several times per run. A store's collection is the guess, and is unproven. A backlog [costs more per request](stall-recovery.md#what-stands-in-the-way) than steady load.
+- **The other bad seconds** come in groups of up to three, several times per run. A store's collection is the guess, and is unproven. A backlog [costs more per request](stall-recovery.md#what-stood-in-the-way-then) than steady load.
 - **A lower rate does not remove them.** At 540,000 arrivals/s, the two runs on a quiet host had 11 and 12 such seconds, and one missed the p99.9 of writes and LISTs, at 180 and 119 ms. Each had its worst second 11 to 14 s into the measurement.
   So the stalls themselves are the limit, more than the load. Touching 56 GB beforehand did not spare the first run on that machine 30 bad seconds, at 3.1% steal.
 - **The median second's p99 rises** from 3.8 to about 4.6 ms. Most of that precedes the first merge debt at 180 s, so the earlier guess of merges does not explain it.

@@ -2,10 +2,28 @@
 
 **Found by** [the benchmark of failures](../../docs/performance.md#failures).
 
-**How it shows.** At 360,000 arrivals per second, the slowest get took 365 and 345 ms when a node was paused. It took 527 ms in one of two runs in which a node was cut off, with four refusals. The target is 100 ms.
+**How it showed.** At 360,000 arrivals/s, the slowest get took 345 to 927 ms when a node was paused or cut off. With two caches in their own processes it took 0.4 to 1.2 s.
 
-**Cause.** It has not been traced. [An earlier analysis](../node-return.md) says where the slowest requests waited at half of that size.
+**Causes and fixes.** [A traced build](../stall-recovery.md#the-second-round) logged the stages of the slow gets.
 
-**It is open.** The next step is a trace of the slowest gets at the full size.
+| Where they waited | Cause | Fix |
+| --- | --- | --- |
+| 900 ms for the attempt's timeout | The failure had delayed the other caches too, so they had penalties. The hedge then went to the stopped cache, which still counted as responsive. | A hedge prefers a cache that answers. |
+| 250 to 370 ms in the survivor's queue, after a kill | An iteration took 58 ms, probably because all clients that had watched the killed cache made a handshake within 20 ms. | They spread those over a second. With the read limit, the slowest get with two caches fell to 22 and 47 ms. |
+| 60 ms for witnesses, at every cache | A witness that had been paused earlier stayed the spare for over 10 s, with the longest hedge delay, because it got four probes per second. | A dense loop asks all three, whatever their mean latency. |
+| 100 ms for credit, in a model | Late replies to writes made a stopped cache look alive. | A cache is silent while it returns no credit. |
+| In the survivors' queues | [The backlog grew by itself.](stall-leaves-backlog.md) | That bug's fixes. |
 
-**Tests.** It has only that benchmark.
+**Cost.** A client's routes can be a second older after the failure of the cache that it watches.
+
+**Tests.** `TestHedgeLeavesAStoppedCacheForOneWithAPenalty`, `TestClientsOfAKilledCacheSpreadTheHandshakesOfTheirWatches`, `TestDenseCacheAsksAWitnessThatWasSlowAgain` and `TestGetDoesNotWaitForCreditAtASilentCacheBehindSlowWrites`.
+
+## What remains
+At 60% of the full rate, two survivors get 92,000 requests per second and loop. With an affinity a request takes 8 to 9.7 µs, and the slowest get took 45 to 57 ms. Without one, a packet has 1.3 to 2 requests, a request takes 10.7 to 11.1 µs,
+and the loops are saturated. The slowest get then took 105 ms at 0.9% steal, and 1.6 and 2.3 s with refusals at 6.3%. No client has an affinity while one cache reads its disk for over 5% of its misses, as for about 15 s after a start.
+The packet budget does not help in time, because short iterations keep the checks punctual.
+
+A client that holds its calls for 1.5 ms whenever their mean latency exceeds 8 ms might save a tenth. Three CPUs could not reproduce the saturation, so that is unmeasured and not in the code.
+`TestKnownBugOneColdSurvivorLeavesTheCallsOfBothUnbatched` shows the small packets.
+
+Two smaller misses remain. The slowest write after a pause took 442 to 631 ms, against a target of 600. A get of a key with a write in flight can wait 900 ms for its fetch from the paused leader, although the election ends after 450.

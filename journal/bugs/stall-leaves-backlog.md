@@ -1,11 +1,15 @@
-# A short stall of a busy cache leaves a backlog of seconds
+# A short stall of a busy cache left a backlog of seconds
 
-**Found by** [benchmarks at the full rate](../stall-recovery.md#what-stands-in-the-way).
+**Found by** [benchmarks at the full rate](../stall-recovery.md#what-stood-in-the-way-then).
 
-**How it shows.** With loops 83 to 89% busy, a run of 81 s had backlogs of several seconds, and refused 0.17% of its requests. With real clients and model caches at 88% load, a stall of 300 ms delays attempts for about 10 s. The stalled cache alone could serve its backlog in 2.2 s.
+**How it showed.** At 600,000 arrivals/s, a stall of 100 ms delayed gets for 2 s or more, and calls were refused. With real clients and model caches at 88% load, a stall of 300 ms delayed attempts for about 10 s.
 
-**Cause.** A request in a backlog costs more than one outside it. Clients also hedge and move keys to the other caches, where they miss and use up the spare capacity. The model has only the second effect.
+**Cause.** The loop read the whole backlog in iterations of up to 190 ms. That made its checks late, so the packet budget slowed the clients down, for seconds. Clients also hedged every overdue call, and left the cache for good after one penalty.
+The first guess, that a request in a backlog takes more CPU, was wrong.
 
-**It is open.** [Earlier changes](../stall-recovery.md) have shortened the backlog, and it still outlasts its cause.
+**Fix.** The backlog stays in the sockets, the send interval ends with it, a few probes precede the other hedges, and an affinity outlasts a short penalty. The stall now takes 0.2 to 0.3 s to clear, and the model's 1.9 to 3.1 s.
+[The journal](../stall-recovery.md#the-second-round) has the gain of each change.
 
-**Tests.** `TestKnownBugShortStallOfABusyCacheLeavesABacklogOfSeconds`. In its control no cache stalls.
+**Cost.** A flood reaches the cache's fair queue up to a second later, and waits in the sockets until then. Most calls leave a stopped cache one round trip later.
+
+**Tests.** `TestShortStallOfABusyCacheLeavesNoLastingBacklog`, `TestSendIntervalEndsSoonAfterAStallOfAllCaches`, `TestBacklogOfAStallStaysInTheSockets`, `TestWritesThatWaitAtEveryCacheAreProbedByFewHedges` and `TestAffinityOutlastsAShortPenalty`.

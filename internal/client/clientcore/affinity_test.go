@@ -92,3 +92,23 @@ func TestClientsWithAffinityBalanceUnequallyLoadedCaches(t *testing.T) {
 		require.InEpsilon(t, 27_500, rate, 0.08, cache)
 	}
 }
+
+// The survivors of a node's failure have the CPU for its load only if that arrives in batches. A cache whose store has a cold
+// block cache makes no offer. See journal/bugs/paused-node-delays-gets.md.
+func TestKnownBugOneColdSurvivorLeavesTheCallsOfBothUnbatched(t *testing.T) {
+	const offer, gap, maxUnbatchedSize = 90_000, 700 * time.Microsecond, 1.5
+	getBatchSize := func(secondOffer uint32) float64 {
+		f := newFixture(t, Config{})
+		f.offerAffinity(map[string]uint32{"a": offer, "b": secondOffer, "c": offer})
+		f.measureLargestShare(gap, 10*time.Second)
+		f.caches["c"].Pause()
+		f.runLoad(1000, gap, func(index int) { f.startGet("clips", index) })
+		packets := map[receivedRequest]bool{}
+		for _, request := range f.received {
+			packets[receivedRequest{cache: request.cache, arrivedAt: request.arrivedAt}] = true
+		}
+		return float64(len(f.received)) / float64(len(packets))
+	}
+	require.Greater(t, getBatchSize(offer), 1.5*maxUnbatchedSize, "control: both survivors offer affinity")
+	require.Less(t, getBatchSize(0), maxUnbatchedSize)
+}
