@@ -292,3 +292,26 @@ These shorter runs had lossy disks too, on earlier commits and on overloaded CPU
 In one of those two, the missing last listing of the garbage also caused a finding of "no leak", because the model then takes the latest entries for absent. The default run timed out in the same way in two runs under the race detector on two CPUs that other work saturated. The late writers have had a limit since. With less other work, it passed there three times in 85 to 123 s, and the check from before these changes once in 102 s.
 
 Of the check's 31 mutants, 30 had their finding after these changes. "An uncertain write is reported as shed" survived its 5 minutes, on two CPUs, in which only 16 of 68,746 responses were `resource_exhausted`. It was not tried with the earlier check on today's product, so it is unknown which of the two has made shedding that rare. The check therefore says little about "no effect" under overload. `TestRepeatedWriteIsNeverReportedAsShed` and `TestWriteWithLostReplyAppliesOnceAndIsNeverRefused` are the tests of that promise.
+
+## Containment
+
+The check said little about overload, and its probes of an outage sent one call at a time. So a mode with a flood, an outage and quiet accounts was added, by a model that had not written the shares of memory or the turns by account.
+
+**What may be asserted.** "No quiet call fails" is false on a starved machine, and the default run must pass there. Three criteria were tried:
+
+| Criterion | Result |
+| --- | --- |
+| No call fails. | It is the strict run. |
+| No five refusals in a row that each take under 250 ms, which is the shortest wait that a queue sheds. | A budget is full for a moment at the onset of any outage, and for longer on a slow machine. It would have failed by chance. |
+| Each quiet caller eventually has 2 s without such a refusal, while the outage and the flood go on. | It is the default. It passed 5 of 5 runs on two CPUs beside a busy loop, and 2 of 2 there under the race detector. |
+
+The first load was unfair, too. It started 800 stranded calls within 0.3 s, on a client with room for 750, and no budget can know that a call is stranded before its attempt ends. The callers now start over 2.5 s and pause after each call, so they fill a budget only if it keeps them for their whole timeout.
+
+**What it found.**
+
+- The build before the shares by destination fails the simulated form, with about 500 refused quiet calls, and the strict run. It passed the default run in all four tries: it refused up to 15 quiet calls per second, but in bursts. Longer timeouts of the stranded calls and larger caches did not change that. A longer period than 2 s might, and could fail today's build by chance, which refuses about one per second there.
+- With those shares, 40 concurrent batches of one account still filled the memory of their HTTP/2 connection, and a quiet listing on it never had 2 s without a refusal. That is fixed.
+- The simulated form found that [a lookup of a span waited for a dead controller](bugs/span-lookup-waits-for-own-controller.md).
+- The mutant "an uncertain write is reported as shed" had 109 findings after the first fault.
+
+**What is not met.** In the strict run on four saturated CPUs, 6 of 687 quiet calls failed, all 2 to 4 s into the outage of a range. Three found the Go client's 600 slots taken by the flood and by calls that had not stalled yet. Three were refused after 0.5 to 0.8 s at a cache or the proxy. It has not run on a larger machine.

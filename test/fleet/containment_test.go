@@ -51,11 +51,11 @@ func (c sharedClient) sendCall(account string, rangeIndex int, failures map[stri
 	}
 }
 
-// This is the strict form of the promise check's containment mode. The flood exceeds the CPUs of cell 1, and the last cell is down.
+// This is the strict form of the promise check's containment mode. The flood exceeds the CPUs of cell 1, and the outage is in the last cell.
 func TestOutageAndFloodFailNoCallOfAQuietAccount(t *testing.T) {
 	const cellCount, rangeCount, floodedRangeCount, maxOutstanding = 3, 15_000, 100, 300
-	for name, isCacheStopped := range map[string]bool{"stores": false, "whole cell": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, outage := range []string{"range", "stores", "whole cell"} {
+		t.Run(outage, func(t *testing.T) {
 			t.Parallel()
 			machine := oneCoreMachine
 			machine.MessageTime *= 50
@@ -85,12 +85,21 @@ func TestOutageAndFloodFailNoCallOfAQuietAccount(t *testing.T) {
 			}
 			f.world.RunFor(2 * time.Second)
 
-			for _, process := range f.listProcessesOfCell(cellCount, isCacheStopped) {
-				process.Crash(false)
+			pickStrandedRange := func() int { return pickRange(cellCount) }
+			if outage == "range" {
+				const rangeIndex, rangeID = cellCount - 1, cellCount
+				pickStrandedRange = func() int { return rangeIndex }
+				f.world.SetFilter(func(packet *simloop.Packet) bool {
+					return packet.Message.GetReadRequest().GetRangeId() != rangeID && packet.Message.GetWriteRequest().GetRangeId() != rangeID
+				})
+			} else {
+				for _, process := range f.listProcessesOfCell(cellCount, outage == "whole cell") {
+					process.Crash(false)
+				}
 			}
 			for _, c := range clients {
 				c.sendEvery(1, func() {
-					c.sendCall(fmt.Sprint("stranded", random.IntN(10_000)), pickRange(cellCount), strandedFailures)
+					c.sendCall(fmt.Sprint("stranded", random.IntN(10_000)), pickStrandedRange(), strandedFailures)
 				})
 			}
 			f.world.RunFor(10 * time.Second)

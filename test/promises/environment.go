@@ -70,10 +70,11 @@ type environment struct {
 	// disks is nil unless the run has lossy disks.
 	disks *lossyfs.FileSystem
 	// changes and proxy are nil in a run that starts with the previous release.
-	changes       *changeModel
-	proxy         *localcluster.Proxy
-	proxyEndpoint httpEndpoint
-	admins        []zephyrv1connect.AdminServiceClient
+	changes        *changeModel
+	proxy          *localcluster.Proxy
+	proxyEndpoint  httpEndpoint
+	proxyArguments []string
+	admins         []zephyrv1connect.AdminServiceClient
 	// colocatedEndpoints are the caches in stores' processes of layoutMixed. httpEndpoints and admins have all other caches.
 	colocatedEndpoints []endpoint
 
@@ -103,6 +104,9 @@ func startEnvironment(ctx context.Context, config runConfig, runReport *report) 
 	}
 	if e.layout == layoutColocated {
 		options.Caches = 0
+	}
+	if config.containment != nil {
+		options.ExtraArguments, e.proxyArguments = containmentArguments, []string{containmentProxyMemory}
 	}
 	if config.hasLossyDisks {
 		if e.disks, err = mountDisks(options.Directory); err != nil {

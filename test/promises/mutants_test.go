@@ -49,6 +49,13 @@ var lostCellMutants = []mutant{
 	}},
 }
 
+// containmentMutants show only where many writes are shed.
+var containmentMutants = []mutant{
+	{"an uncertain write is reported as shed", []promise{promiseNoEffect}, mutation.Mutation{
+		Location: "internal/cache", Original: "o.hasUncertainAttempt = o.hasUncertainAttempt || o.isWrite() && !o.isWaitingForCredit", Replacement: "",
+	}},
+}
+
 var mutants = []mutant{
 	{"if_checksum always holds", []promise{promiseConditions}, mutation.Mutation{
 		Location: "internal/store/writeop", Original: "arguments.GetIfChecksum() != nil && !bytes", Replacement: "false && !bytes",
@@ -109,9 +116,6 @@ var mutants = []mutant{
 	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
 		Location: "internal/store/apply", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
 	}},
-	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
-		Location: "internal/cache", Original: "o.hasUncertainAttempt = o.hasUncertainAttempt || o.isWrite() && !o.isWaitingForCredit", Replacement: "",
-	}},
 	{"snapshots lack garbage", []promise{promiseNoLeak}, mutation.Mutation{
 		Location: "internal/store/apply", Original: "remainingSpans: GetSpans(state.Range)", Replacement: "remainingSpans: GetSpans(state.Range)[:1]",
 	}},
@@ -138,7 +142,7 @@ var mutants = []mutant{
 }
 
 func TestMutantsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutants, syncMutants, lostCellMutants) {
+	for _, m := range slices.Concat(mutants, syncMutants, lostCellMutants, containmentMutants) {
 		assert.NoError(t, mutation.Check(t.Context(), m.Mutation), m.name)
 	}
 	assert.NoError(t, mutation.Check(t.Context(), denseMutations...))
@@ -151,6 +155,7 @@ func TestMutantsHaveFindings(t *testing.T) {
 	}
 	runMutants(t, mutants, runConfig{faults: faults, duration: mutantDuration})
 	runMutants(t, lostCellMutants, runConfig{faults: faults[:1], losesCell: true, preloadCount: *preloadFlag})
+	runMutants(t, containmentMutants, runConfig{containment: &containmentConfig{}, duration: mutantDuration})
 }
 
 func TestMutantsWithoutASyncHaveFindings(t *testing.T) {

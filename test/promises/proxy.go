@@ -23,6 +23,7 @@ func (e *environment) startProxy(ctx context.Context) error {
 	}
 	if e.proxy, err = localcluster.StartProxy(ctx, localcluster.ProxyOptions{
 		Binary: e.binaryPath, LogDirectory: e.report.directory, Endpoints: e.cluster.Endpoints(), CertificateDirectory: e.cluster.CertificateDirectory(),
+		ExtraArguments: e.proxyArguments,
 	}); err != nil {
 		return err
 	}

@@ -49,10 +49,15 @@ type runConfig struct {
 	preloadCount int
 	// losesCell ends the run with the loss and the restore of a cell.
 	losesCell bool
+	// containment, unless it is nil, replaces the load and the faults by those of the containment mode.
+	containment *containmentConfig
 }
 
 // runCheck runs a cluster under load and faults, and adds what it finds to runReport.
 func runCheck(ctx context.Context, config runConfig, runReport *report) error {
+	if config.containment != nil {
+		return runContainmentCheck(ctx, config, runReport)
+	}
 	e, err := startEnvironment(ctx, config, runReport)
 	if err != nil {
 		return err
