@@ -183,7 +183,7 @@ func (a *admitter) serveQueue() {
 
 // tryReserveReply replaces the reservation of the queued o by one that includes its reply.
 func (o *operation) tryReserveReply() bool {
-	running := admission.Reservation{Holder: admission.Holder{Account: o.account, Class: o.class}}
+	running := admission.Reservation{Holder: admission.Holder{Account: o.account, Class: o.class, CanWait: true}}
 	if !o.worker.memory.TryReserve(o.client, &running, o.memory.GetBytes()+int(o.replyBytes)) {
 		return false
 	}

@@ -110,6 +110,27 @@ func TestRequestsForAnUnavailableRangeFailNoneForAHealthyOne(t *testing.T) {
 	}
 }
 
+// The pages wait for their memory, and so take all that their share has.
+func TestWaitingPagesLeaveMemoryToTheGetsAndPutsOfTheirAccount(t *testing.T) {
+	for pageCount := 20; pageCount < 60; pageCount += 13 {
+		h := newHarness(t, Config{})
+		h.warmKey("a")
+		release := h.holdMessages(func(message *wire.Message) bool { return message.GetReadRequest().GetScan() != nil })
+		conn := &leasedConn{lease: budget.New(budget.Config{CapacityBytes: pageCount << 20}).NewPeerLease()}
+		for range pageCount {
+			h.sendOn(conn, memoryRequests["list"]("tenant", "a"))
+		}
+		h.world.RunFor(10 * time.Millisecond)
+		var callIDs []uint64
+		for range 20 {
+			callIDs = append(callIDs, h.sendOn(conn, memoryRequests["get"]("tenant", "a")), h.sendOn(conn, memoryRequests["put"]("tenant", "b")))
+		}
+		h.world.RunFor(10 * time.Millisecond)
+		release()
+		require.Empty(t, h.collectErrors(conn, callIDs...), "%d pages", pageCount)
+	}
+}
+
 func TestFloodLeavesMemoryToAQuietAccountOnItsConnection(t *testing.T) {
 	const floodPerMillisecond, durationMilliseconds = 12, 600
 	for name, newRequest := range memoryRequests {

@@ -13,12 +13,19 @@ import (
 // stall at their first poll. Otherwise those of the last stallAge could fill the share of their account.
 const minSilence = 100 * time.Millisecond
 
-// getStallAge returns the age at which o is late. A forwarded page does not learn that its range is silent, and holds much.
+// getStallAge returns the age at which o is late. A page holds so much that it must not wait for its range to become silent. That
+// never happens if the page is forwarded, or fails at minCutOffAge.
 func (o *operation) getStallAge() time.Duration {
-	if o.isForwarded && o.method.Kind == method.KindPage {
+	switch {
+	case o.method.Kind != method.KindPage:
+		return stallAge
+	case o.isForwarded:
 		return admission.PageStallAge
+	case o.target != nil && o.target.isUnreachable(minSilence):
+		return 0
+	default:
+		return stallAge
 	}
-	return stallAge
 }
 
 // checkSilence reports whether the range of o is silent. The caches of another cell judge their ranges themselves.

@@ -97,7 +97,7 @@ func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWat
 // acceptRequest reserves memory for r in the share of account, or answers r with a refusal. dataBytes is what the request
 // needs beyond operationBytes. It needs replyBytes only once it has been admitted, and waits for them.
 func (w *worker) acceptRequest(r *request, account uint32, dataBytes, replyBytes int) bool {
-	r.memory.Holder, r.replyBytes = admission.Holder{Account: account, Class: r.class, IsQueued: replyBytes > 0}, int32(replyBytes)
+	r.memory.Holder, r.replyBytes = admission.Holder{Account: account, Class: r.class}, int32(replyBytes)
 	switch {
 	case w.isStopping:
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)

@@ -8,4 +8,6 @@
 
 **Fix.** A page without items returns those bytes when it stalls, and reserves the true size of its result. Other operations move their bytes to the share of their range. That alone leaves the pages of the last 250 ms, and a connection has room for only 35, so the requests for a range that has gone silent stall at their first poll. [The design](../memory-shares.md) has the rule and its cost.
 
-**Tests.** `TestRequestsForAnUnavailableRangeFailNoneForAHealthyOne`, for each kind of request, with one account and with many.
+**A first fix was incomplete.** It passed once, and later failed 163 gets and puts of 12,000 calls. A page for a range without a majority fails after 100 ms, so it was never late, and the client's retries kept the account's share full of young pages. The account's gets then had no share. Such a page now stalls at its first poll, and work that waits for its memory has another share than work that would be refused.
+
+**Tests.** `TestRequestsForAnUnavailableRangeFailNoneForAHealthyOne`, for each kind of request, with one account and with many, and `TestWaitingPagesLeaveMemoryToTheGetsAndPutsOfTheirAccount`.

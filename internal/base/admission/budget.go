@@ -25,8 +25,9 @@ type Holder struct {
 	// Destination identifies the range or cell that stalled work waits for. It is ignored unless IsStalled is set.
 	Destination uint32
 	Class       Class
-	// IsQueued marks work that waits for a larger part of the same budget. It would otherwise hold the share that it waits for.
-	IsQueued bool
+	// CanWait marks work that waits for its part of the budget, and so fills whatever share it has. The account's other work,
+	// which would be refused, has a share of its own.
+	CanWait bool
 	// IsStalled marks work whose destination does not answer.
 	IsStalled bool
 }
@@ -36,7 +37,7 @@ func (h Holder) getKey() uint64 {
 		return uint64(h.Destination)<<32 | uint64(h.Account)
 	}
 	key := uint64(h.Class)<<32 | uint64(h.Account)
-	if h.IsQueued {
+	if h.CanWait {
 		key |= 1 << 40
 	}
 	return key
