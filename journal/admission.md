@@ -165,3 +165,11 @@ Three tests of the fleet simulation were close to their limits, and the new orde
 | `TestColdStartMakesItsFurtherHandshakesGradually` | 2 of 8 | The default seed | [Dials that rise gradually](cold-start.md#two-floods-of-dials) | 0 of 8 |
 | `TestBusyHostIsAvoidedAfterTheLossOfAZone` | 4 of 12 | 6 of 12 | A client avoids the slower of two caches at 1.25 times the usual threshold, instead of 1.5. Its latency had been about at the threshold. | 3 of 16 |
 | `TestColdStartOf5000ClientsOnCachesOfOneCore` | 0 of 12 | 2 of 12, with one or two calls | None | 1 of 8 |
+
+These tests still depend on their seeds. In a later sweep of 8, both cold starts of 5,000 clients passed all. The busy host failed 2. The shape of 5,000 front ends failed 3, without a failed call: its backlog was 6.4 to 8.9% against a limit of 6%, as in 2 of 12 seeds before. And the small machines had 9 failures after their cold start in 1.
+
+## Callers without credit on small caches
+
+Their flood stays [a known issue](../docs/known-issues.md#earlier-go-clients-can-collapse-a-small-cache). The simulated cell serves such callers without errors at 30% of its capacity for Go clients, and fails 29% of their calls at 40%.
+
+The most that shedding could gain was tried with a cache that refuses every call at once. It answered those callers in time up to 75%. But from 50% on it received no more packets than at its limit of about 1,600 per second, while it served nothing, and single calls of current clients took 3.5 to 5 s. So no order or earlier refusal in the cache makes room. Closing such callers' connections was not tried, because they would redial, and a handshake costs ten packets.

@@ -43,6 +43,8 @@ Like the real ones, they are refusals from the third second on. The calls that a
 
 A longer wait in the 1.7 or 5 s after a connection's first success cut the failures of the test's shape from about 1,300 to 750 or 280, in three seeds, and raised the p99 from 2.5 s to 3 or 3.5. It was not kept.
 
+A wait of half the timeout for all calls cut them from 1,150 to 580, as the mean of 12 seeds. The errors of a flood then outlasted it by over 2 s, which `TestCachesWithoutCPUServeTheirCapacityInALastingOverload` forbids, so that was not kept either.
+
 A second trigger appeared on the way. A Go client counts as ready at its proxy's first reply. If the proxies have no routing map yet, their endpoints forward all calls, and one cell that served as every proxy's endpoint refused 6,000 of 90,000. Waiting for the proxy's `/readyz` avoids that.
 
 ## Two floods of dials
@@ -62,6 +64,21 @@ A flood has the same effect, and **is not fixed**. These runs have a sixteenth o
 **What stands in the way.** The onset silences a cache for all its clients, and a client cannot tell that from a pause. The fourth row serves the flood, over one connection per client, and did not slow the recovery from a zone's loss in this shape. But a call to a paused crowded cache then waits for 2 s, where `TestHeldAttemptsEndWhenTheCacheStopsOrTheClientCloses` requires less than 1 s. So none of these was kept.
 
 With nearly all connections, after 100 s, even that variant stalls for 8 s, and without it the goodput was under 80% for all 20 s. One packet in flight on each of 5,000 connections is 0.6 s of a cache's CPU, a get passes that queue up to three times, and only replies carry a longer send interval.
+
+### A second attempt
+
+The oldest call of a flood is always near its deadline, so it starts a packet early, and the send interval has no effect. The table has the goodput of seconds 4 to 16 of the flood, in percent of the capacity, for one seed.
+
+| Change | Flood from second 12 | From second 100 |
+| --- | --- | --- |
+| None | 3 | 16 |
+| A. No early packet for 1 s after a call has expired | 6 | 47 |
+| A, and credit that a crowded connection does not use falls to 20 | 6 | 60 |
+| A, the excess pays for no dial, and neither a failure nor silence ends the crowded state | 101 | 87 |
+| That, but silence ends it for a client with fewer than 8 calls | 37 | 65 |
+| That of the fourth row, but a silent cache makes its clients dial the others, and calls move only once those are connected | 14 | 56 |
+
+Only the row in which no client dials serves the flood, and it leaves a call to a paused cache waiting for 2 s or more, as before. Even there the first 2 to 4 s serve under a quarter, and with all connections errors outlast the flood by 4 s. Change A alone raised the failures of [the small machines' cold start](#small-machines) from 1,160 to 1,300, as the mean of four seeds. None was kept.
 
 ## What the slow start had hidden
 

@@ -8,8 +8,8 @@ import (
 // maxBulkWait bounds the wait of one step of a backup, import or restore. One account's flood must not stop a backup.
 const maxBulkWait = admission.MaxStandingWait
 
-// bulkStep is the element of the proposer's queue for each of proposer.bulkStarters. Its cost is 1, because a larger one
-// would make the flow of a flood seem light.
+// bulkStep is the element of the proposer's queue for each of proposer.bulkStarters. Its cost is 1, so that
+// tryStartBulkStep can tell from the queue's cost whether a write waits.
 var bulkStep = &writeBatch{}
 
 func isBulkStep(request *wire.StoreRequest) bool {

@@ -8,7 +8,7 @@
 
 **Wrong guess:** that the keys of the unavailable range held the credit of the others. They use another connection, and the batch of gets failed while all ranges were healthy.
 
-**Fix.** Shedding helps only the requests that arrive later. So while a flow's backlog is at most one batch, an entry's age counts only up to the latest arrival. And the limit of 1 s does not end an operation while its range still answers those ahead of it. Six runs beside four busy loops and two beside nine then passed.
+**Fix.** Shedding helps only the requests that arrive later. So while a flow's backlog was at most one batch, an entry's age counted only up to the latest arrival, a rule that [was later replaced](later-request-sheds-batch.md). And the limit of 1 s does not end an operation while its range still answers those ahead of it. Six runs beside four busy loops and two beside nine then passed.
 
 The first version exempted a backlog of any size. The end of a flood was then served for 2 s instead of shed, and so was a burst of 12,000 gets.
 
@@ -16,7 +16,17 @@ The first version exempted a backlog of any size. The end of a flood was then se
 
 **Tests.** `TestBurstIsServedWholeBySlowResource` and `TestBurstOnSlowStoresIsServedWhole`.
 
-The test on real processes failed once more, under the race detector at a load average near 300. The cache's own loop took 1,032 ms to start the first get, which then got `unavailable`. No server can rule that out, so the test asserted the machine's speed. It now repeats the whole batch after a retryable error, with the same request IDs. It still requires one response in which every key of the healthy range succeeds beside the failures of the other. The two tests above keep the rule about shedding, in simulated time.
+The test on real processes failed once more, under the race detector at a load average near 300. The cache's own loop took 1,032 ms to start the first get, which then got `unavailable`. For a while the test therefore repeated the batch after any retryable error.
+
+That hid a fault of the cache: it counted its own lateness against the limit of 1 s, and so gave up reads that it had only just sent. It now leaves that time out (`TestPauseOfTheCacheItselfFailsNoGet`), and the test allows no retry again. [A later request](later-request-sheds-batch.md) had been a second cause. These runs had the race detector, and the test and all nodes on one CPU:
+
+| Busy loops on that CPU | Passed while the lateness counted | Passed without it |
+| --- | --- | --- |
+| 2 to 9 | 16 of 16 | 24 of 24 |
+| 25 | 1 of 2 | 12 of 12 |
+| 40 | 0 of 2 | 3 of 6 |
+
+In those three failures the batch was at or near its deadline of 5 s. In one, the cache's loop alone had taken 3.5 s of it.
 
 ## Descriptors of evicted handshakes
 
