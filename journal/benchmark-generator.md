@@ -115,3 +115,15 @@ Two runs of 12 s at 240,000 per second, with 7 loops on 8 CPUs of a Xeon and 1.5
 So the generator adds about 0.1 ms to a typical get. Its own tail remains when it polls, so that is not from sleeping: the check of a large page takes as long, and so does steal. Both are independent of a
 slow reply, and therefore add little to the p99 of gets. Polling did not lower that, and nothing was changed. That is 34,000 operations per second and loop, which would be 620,000 on 20 CPUs.
 Six runs at 560,000 on an EPYC had 7 to 60% steal, and show nothing.
+
+## No collection in a trial
+At 600,000 arrivals/s the generator of 721eff7e collected eight times in 300 s, and each cycle made a second miss the limits. **This change is one of the measurement, and no gain of the servers.**
+
+| Change | Gain by itself |
+| --- | --- |
+| Requests in flight own the texts of their keys, and two closures no longer make every write allocate | 198 to 134 bytes per operation, in heap profiles at 90,000 arrivals/s |
+| A trial with `--server-cpus` touches 160 bytes per operation beforehand, up to a quarter of the memory, and turns `GOGC` off until they are used | No collection in 300 s at 590,000 arrivals/s, where the send delay had a p99 of 0.7 ms. A run with a long backlog still collects. |
+
+The checker is unchanged, and pages are still verified on the loops: 0.16% of the sends were over 2 ms late, and only one of the eight worst windows of [the traced run](time-budget.md#the-fourth-table) was the generator's.
+
+**A failure on the way:** `CloneVT` shares strings, so the in-memory target of the tests kept keys that the generator then overwrote. The adapter for blocking clients copies them now, because such a client may read a request after its timeout.

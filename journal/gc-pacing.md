@@ -23,3 +23,30 @@ Two guesses were wrong:
 
 ## Choice
 An eighth of the node's memory, up to 1 GiB. At 256 MiB a cache still collected every 1.7 s, with pauses of 3 to 13 ms. Headroom cuts cycles 3 to 60 times, and tail latency is what limits the score. A gain in CPU or latency has not been shown. Repeat the comparison on an idle machine, and remove the pacing if it gains nothing there.
+
+## Collections of a loaded store
+A trace of the main job at 590,000 arrivals/s showed two things.
+
+- **The runtime forces a cycle every two minutes,** and stores that start together get it together. Two such cycles and two that the trace forced in the third store, all within 1.1 s, left a backlog of 4.6 s and 1.6 million gets over 5 ms. A single cycle left about 40,000.
+- **A backlog makes garbage:** 80 to 216 MB/s per store instead of about 12, so a store then collected every 8 s, for 100 to 300 ms. Over half of it was buffers of pages and replies, which a pool of 64 had dropped.
+
+| Change | Gain by itself |
+| --- | --- |
+| While a cache's loop has reserved its CPU, `GOGC` is off, and the process starts each cycle at a random 84 to 93% of its garbage limit | The three stores collected 1 to 17 s apart, twice each in 300 s |
+| That cycle may use the reserved CPUs | See below |
+| The pool keeps 512 buffers, within the same bytes | Not timed alone |
+| A connection keeps its small buffer while it borrows a pooled one | Not timed alone. Growing those buffers was 23% of the garbage in a profile of 20 s that began with a backlog |
+| The memory limit is set only when it changes, because the call stops the world | Not timed alone |
+
+With a cycle forced in one of the stores every 2 s, ten of each kind in turns gave this median / 80th percentile:
+
+| The cycle's CPUs | Duration, ms | Longest iteration of a cache's loop, ms | Of the store's loop | Gets over 5 ms, thousands | Writes and LISTs over 20 ms, thousands |
+| --- | --- | --- | --- | --- | --- |
+| The two shared ones | 113 / 193 | 11 / 15 | 20 / 31 | 46 / 195 | 31 / 64 |
+| **All four** | 63 / 82 | 22 / 33 | 8 / 12 | 51 / 65 | 24 / 36 |
+
+The typical cycle gains nothing, and the bad ones shrink. The write barriers slow every loop for as long as the marking lasts, so its duration matters more than the CPU that it takes from them.
+[Fewer processors and a timer](beyond-memory.md#a-gentler-collection-not-kept) were tried again. With a synthetic heap they lengthened the cycle from 29 to 45 ms, and a job's wait from 3 to 12.
+
+**What remains.** With 1,400 MiB for all nodes a store collects every 11 s, so the random share separates the stores by only about a second. In a run of 50 s at 120,000 arrivals/s, two occasions on which all three collected within a second
+had three quarters of the slow gets, and backlogs of about 1 s. A single cycle left 2,000 slow gets instead of 40,000. Stores that take turns would avoid that.

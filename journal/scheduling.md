@@ -144,3 +144,9 @@ Only the last row gained in each of several runs, and it was not kept. An unpriv
 or a loop that needs the engine's mutex, could then wait for it longer than the peers' timeout. That risk was reasoned and not measured.
 
 Short sleeps instead of yields might gain the same safely. Their one run met a host that took up to four cores, and showed only that they cost the stores 0.1 to 0.3 cores.
+
+## One CPU each for the store's loop and the witness
+Both could use both CPUs that a machine's cache leaves, and the kernel often queued them on one. Now the store's loop stays off the process's last CPU, and the manual tells operators to confine the witness to it. Workers use both.
+[Within one run](time-budget.md#each-change), the store's iterations took 46% of the time instead of 57%, which includes their waits for the CPU, and the get p99 of the median second fell from 5.1 to 4.5 ms. It had been the best variant in two earlier runs too.
+
+**Not built:** a witness that chooses the last CPU by itself. Several on one machine would all choose the same.

@@ -145,7 +145,7 @@ The three stores ended the preload together after 11.1 s, reached their rate aft
 - **Other delays.** In one traced run at 660,000 arrivals/s, the median turn's get p99 was 6.5 ms as built, 12 with two witnesses, 6.0 with clients that wait 1.8 ms, 8.5 with an intake of 1 ms, and 5.6 with one fixed CPU each for the witness and the store's loop.
   Backlogs of several seconds spanned the turns, so that ranks nothing. The last variant has now been the best twice, and is the next to try.
 
-## What stands in the way
+### What stood in the way of 721eff7e
 - **The cache's loops are 80% busy** at 600,000 arrivals/s on the family 25, while the other six CPUs are 62% busy. Sending replies takes 2.0 of the loops' 8.3 µs, engine lookups 1.4, and the rest has a flat profile.
   At their 8.3 µs, six loops end at 720,000 per second, before batches grow. The goal of 60,000 per core needs about a fifth less in the loop, or a seventh loop.
 - **Single bad seconds decide a run.** The median second met the get limit throughout all three runs of 300 s at 600,000. The seconds with a get p99 over 8 ms were at least 25 with seed 1, 13 with seed 2 and 15 with seed 3.
@@ -157,3 +157,76 @@ The three stores ended the preload together after 11.1 s, reached their rate aft
 - **The median second's p99 rises** from 3.8 to about 4.6 ms. Most of that precedes the first merge debt at 180 s, so the earlier guess of merges does not explain it.
 - **The first run on a new machine** collapsed for seconds at 0.4% steal, with the generator 83 ms late at its p99. The next three did not. On another new machine, a first run at 540,000 arrivals/s refused 1.1% of its requests at 0.7% steal. The guess is memory that the host has yet to back.
 - **Steal.** Two of the first four machines that these runs were given lost 16 to 51% of their CPU time, and no rate near the target holds then.
+
+## The fourth table
+This is fdc5a354 at the full size: 20 million keys, 256 clients and 12 server CPUs of the family 25, at 590,000 arrivals/s for 300 s with 0.2% steal. It **met the limits** with 601,000 operations per second.
+The machine's memory had been touched once beforehand, which the section on first touches explains.
+
+A throwaway patch logged each iteration of a pinned loop over 4 ms, each slow job and sync, flushes, merges and log segments, beside `GODEBUG=gctrace=1`. The generator counted slow requests for each 100 ms, and
+`perf` sampled the servers' CPUs at 49 Hz throughout. A script joined them by time. **The stages of a request were not traced again,** so the third table has the latest ones.
+
+The run used **14.0 µs** per operation without polling, which is 1.9 times the limit of 7.5. That is the mean of 300 s with their merges, where the third table's 14.4 is from the first 30 s.
+
+| µs per operation | Computing | Sending and receiving | Disk | Waking and sleeping | Sum | Waiting for input |
+| --- | --- | --- | --- | --- | --- | --- |
+| Six cache loops | 5.3 | 2.0 | 0 | 0.15 | 7.5 | 2.45, polling |
+| Three store loops | 1.55 | 0.35 | 0 | 0.15 | 2.05 | |
+| Workers | 2.3 | 0.3 | 0.15 | 0.35 | 3.1 | |
+| Three witnesses | 0.8 | 0.5 | 0 | 0.05 | 1.35 | |
+| The six CPUs of the last three rows | | | | | 6.5 | 3.5, idle |
+
+A cache's loop spends 1.9 on sending, 1.4 in the engine and 0.8 on the entry table and the start of gets. The workers spend 0.9 on scans, 0.55 on sending pages, 0.5 on merges and 0.45 on flushes.
+
+| p50 / p99 / p99.9 of the worst class, ms | Get | Write | LIST |
+| --- | --- | --- | --- |
+| | 2.4 / 4.7 / 15 | 9.2 / 15.6 / 28 | 5.2 / 10.2 / 26 |
+
+| Median second from | 0 s | 50 s | 100 s | 150 s | 200 s | 250 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Get p99, ms | 3.9 | 4.2 | 4.3 | 4.5 | 4.7 | 4.7 |
+| Busy share of the mean and the busiest cache loop, % | 73, 79 | 76, 82 | 76, 83 | 77, 84 | 77, 83 | 75, 84 |
+| Cores in use | 9.8 | 10.2 | 10.05 | 10.3 | 10.45 | 10.5 |
+
+An open loop has no last machine, and the phases were not timed again.
+
+### Why the slowest were slowest
+0.73% of the gets took over 5 ms, where 1% is allowed. The share is of those 1.1 million.
+
+| Cause | Share | Evidence |
+| --- | --- | --- |
+| No event: the loops' ordinary queues | 63% | Outside all windows of 100 ms in which 4% of the gets or a like number of writes were slow |
+| The stores' six collections, of 36 to 40 ms | 30% | Each left a backlog of 0.3 to 0.5 s and was larger than any other window |
+| 17 other windows | 7% | In the two largest, unrelated processes stopped together for 8 to 16 ms, or the generator alone did |
+| The generator's collections | 0 | It had none |
+| 75 flushes, 39 log segments, and splits | None found | None is in the eight largest windows. This run had no split, and in earlier runs the backlog preceded the splits |
+
+### Each change
+Variants took turns every 2 s within one run at 590,000 arrivals/s and 0.1% steal, for 14 to 17 s each. The figures are those of the median second. Differences of 0.3 ms in the p99 are within the noise.
+
+| Variant | Get p99, ms | Gets over 4 ms per second | Write p99, ms | Busy: cache, store loop, % | Cores | Kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 5.1 | 14,700 | 19.7 | 79, 57 | 10.5 | |
+| [One CPU each for the store's loop and the witness](scheduling.md#one-cpu-each-for-the-stores-loop-and-the-witness) | 4.5 | 7,700 | 16.7 | 77, 46 | 10.05 | yes |
+| A busy loop detaches its epoll instances from its parker | 4.8 | 10,100 | 19.7 | 77, 54 | 10.4 | yes |
+| A loaded cache sends finished replies before it reads requests | 4.7 | 9,200 | 20.2 | 78, 53 | 10.25 | yes, on weak evidence |
+| An intake of 1 ms | 5.6 | 29,000 | 20.7 | 79, 51 | 10.3 | no |
+| Writes fill no entry, and three quarters of the misses neither | 5.1 | 10,800 | 21.0 | 75.5, 56 | 10.3 | no: it costs hits, and the tail did not move |
+
+[The generator's change](benchmark-generator.md#no-collection-in-a-trial) and [those of the stores' collections](gc-pacing.md#collections-of-a-loaded-store) have their own entries.
+
+### First touches of memory
+In a guest whose host has yet to back its memory, the threads that fault pages in ahead took 0.27 µs per operation, and were in a fifth of the samples of the store loop's long iterations, more than any other work.
+One such run had a backlog until second 20. After a process had touched all 121 GB once, which took 33 s, faults took 0.01 µs. So scored runs do that first, and say so.
+**Not built:** faulting all of `--memory` in at the start. It would help only the first use of a virtual machine, and would cost every small deployment its whole limit.
+
+**Wrong guess:** that the touching provokes steal. Two runs after it had 21 and 24%, but so had a machine without it, and the run above had 0.2%.
+
+**The bad second at 11 to 14 s** did not recur with touched memory. In the one traced run with the old schedule, all three stores collected at 12.2 to 12.4 s, because a backlog had filled their heaps. That it was the same in the old runs is not proven.
+
+### What stands in the way
+- **The median second's p99 reaches 4.7 ms,** which leaves 0.3 ms. It follows the cores in use, which rise by 0.7 as merges start, while the cache's loops gain 4 points. That is a correlation: no run turned the merges off.
+  At 660,000 arrivals/s the first 20 s met the limits with 4.1 ms, against 3.75 at 590,000. With the same rise, that rate would miss them.
+- **The busiest cache loop is 6 to 9 points above the mean,** because clients are not spread evenly over the loops.
+- **The goal of 75,000 per core** leaves 13.3 µs per operation for everything, which is less than the work takes now. The profile is flat: the entry table's updates are 0.3 µs, and no other removable step exceeds that.
+- **A collection** still costs 36,000 to 86,000 slow gets. A store allocates about 12 MB/s, of which the operations of LISTs are a quarter.
+- **Steal.** Three of the six machines that these runs were given lost over 20% of their CPU time, and no rate near the target holds then.
