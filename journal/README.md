@@ -69,6 +69,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [One batching policy](batching.md)
 - [Where threads run](scheduling.md)
 - [A cache in its store's process](colocation.md)
+- [The hit rate](hit-rate.md)
 - [Doubling the main job's rate](request-path.md)
 - [Where the main job's time goes](time-budget.md)
 - [Waking fewer threads](wake-ups.md)

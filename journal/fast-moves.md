@@ -109,3 +109,34 @@ The parts report only the load that they serve, and the other cells still report
 
 In the run with 67%, one prefix split only after 7 s. A leader ignores saturation for its first 5 s, so a transfer just before the flood's first report would explain that, but no log confirmed it.
 None of ten floods in a further run, with a new prefix every 12 s, split late. That run served 57% at a load average of 325. In its worst flood the parts had reached other cells after 4 s, and the flood still got only 18,000 to 36,000 per second for 6 s more. The cause is not known.
+
+## A fourth pass
+
+The first runs had four cells of one EPYC CPU each, and 66,000 writes per second under a new prefix every 12 s. One such cell had served 35,000. Several clusters ran side by side, with at most 0.3% steal. No other tenant had an error.
+
+Moves of empty parts took 1 to 2 s, against 0.25 s on an idle cell. So a variant paused the writes of all parts from the split on, also of those that stay, to free the CPU. A second variant also admitted no write to a paused part, so that clients would learn of the wait sooner.
+
+| Build | Two clusters at once | Four at once | Two cells of a Xeon, 80,000 per second, a new prefix every 8 s |
+| --- | --- | --- | --- |
+| The fourth release | | 34% | |
+| **Only a moving part pauses** | 87% | 26%, 42% | 89% |
+| No pause | | 67% | 80% |
+| All parts pause | | 24%, 44% | 91% |
+| The same, without admission | 73% | 22%, 60% | 90% |
+
+Each figure is the share that one run served. **Neither variant was kept.** Some of their moves took 0.3 s, but a profile showed the CPU still full during the pause, two thirds of it in the caches and their sockets. The caches refused 55,000 writes per second.
+
+**Wrong guess: that four clusters can share 32 CPUs.** All four slowed down in the same seconds, some with a get p99 under 100 ms, so the disk is a suspect. In the one log that was read, a saturated cell applied 5,000 to 25,000 writes per second, so that flood was far more than twice its capacity. Four earlier runs of that kind, with a new prefix every 18 s, served 31 to 46%. Their logs showed what fails in such a cell:
+
+- A move [ended because its writes waited](bugs/waiting-writes-abandon-move.md). That is fixed.
+- A starved store lost its leaderships, or handed them off for its pauses, and with them three moves.
+- Parts served 2,000 to 4,000 writes per second, which is below the rate from which a move pauses them. Their moves took 4 to 6 s.
+
+The last runs alternated with the fourth release, on the two Xeon cells with a new prefix every 18 s. It served 75%, 81% and 94%, and the new build 82%, 94% and 84%. So **no gain is proven**. The command of the performance page was not run alone on a machine.
+
+### What stands in the way now
+
+- **Credit reacts within a second, and a move should take less.** In the first half second the clients put 40,000 writes into one cell. A flow's limit falls only after a round trip of that backlog, and only while all its replies are late. A client has one flow for all parts of the prefix. So the caches take and refuse the excess while the move needs the CPU.
+- **Other tenants wait for the same CPU.** On the Xeon cells their get p99 was 10 ms before a flood, 250 to 670 ms in its worst seconds, and 10 to 90 ms once it had spread and left room. All nodes of a cell share one CPU, so the target of twice the earlier p99 is far away.
+- **A leader's ticks stretch.** Its intervals of 0.5 s took up to 1.4 s, which delays the split and each report.
+- **A cell can lack targets.** Between a split and the parts' first reports its load looks low, so the root names none. That delayed one flood's exports by 0.7 s.

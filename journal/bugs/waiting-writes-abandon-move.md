@@ -1,6 +1,6 @@
 # A move was abandoned because its range's writes waited
 
-**Found by** the logs of [a flood on cells that lacked CPU time](../fast-moves.md).
+**Found by** the logs of [a flood on cells that lacked CPU time](../fast-moves.md#a-fourth-pass).
 
 **How it showed.** Three seconds into its move, a part of a running flood failed with `abandoned its move: its load has ended`. It stayed in its saturated cell.
 
