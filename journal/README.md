@@ -204,6 +204,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [An unreadable sector in the log or the manifest was a crash loop](bugs/bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bugs/bad-sector.md)
 - [A `zephyr batch` that had timed out applied 35 s later](bugs/batch-command-without-identity.md)
+- [The JSON responses of batches take a cache past its memory](bugs/batch-response-exceeds-memory.md)
 - [One batch was shed on a slow machine](bugs/batch-shed-on-slow-machine.md)
 - [A batch is refused as a whole for the account of its first operation](bugs/batch-shed-with-first-account.md)
 - [`bench` could count the servers' work from before the measured interval](bugs/bench-counts-warm-up.md)

@@ -28,6 +28,9 @@ const (
 	maxOperationBytes, endedOperationBytes = batchOperationBytes + keys.MaxObjectBytes, 512
 	// typicalResultBytes is the key and the framing of a result.
 	typicalResultBytes = 96
+	// A result of minReservedResultBytes is reserved before it is encoded. In JSON, an escape adds up to 5 bytes to a buffer
+	// that is up to twice as large.
+	minReservedResultBytes, escapeBytes = 1 << 10, 2 * 5
 	// The values of a batch share allocations of up to maxValueChunkBytes.
 	maxValueChunkBytes = 32 << 10
 	// A batch keeps a tenth of its timeout, up to maxBatchMargin, for sending its results.
@@ -115,8 +118,8 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 	b := &batch{operations: operations, isBackground: request.Msg.IsBackground, backend: s.backend, reservation: call.reservation}
 	b.runOperations(ctx, timeout)
 	fields := b.appendResults(s.takeFieldBuffer(min(b.replyBytes+len(operations)*typicalResultBytes, maxBatchResponseBytes)))
-	// Writes may have been applied, so it is too late for a refusal.
-	call.reservation.grow(replyCopyCount * len(fields))
+	// Writes may have been applied, so it is too late to refuse the call.
+	call.reservation.grow(replyCopyCount * (len(fields) - b.reservedResultBytes))
 	return connect.NewResponse(setEncodedFields(&zephyrv1.BatchResponse{}, fields)), nil
 }
 
@@ -144,7 +147,9 @@ func (b *batch) appendResults(fields []byte) []byte {
 		switch {
 		case failure != nil:
 		case responseBytes+len(response) <= maxBatchResponseBytes:
-			responseBytes += len(response)
+			if failure = b.reserveResult(response, operation.resultField != batchGetField); failure == nil {
+				responseBytes += len(response)
+			}
 		case operation.resultField == batchGetField:
 			failure = errOmittedObject
 		default:
@@ -157,6 +162,33 @@ func (b *batch) appendResults(fields []byte) []byte {
 		}
 	}
 	return fields
+}
+
+// reserveResult reserves the memory that encoding a large response takes. It returns the error of a get that finds none.
+func (b *batch) reserveResult(response []byte, isWrite bool) *wire.Error {
+	if len(response) < minReservedResultBytes {
+		return nil
+	}
+	byteCount := replyCopyCount * len(response)
+	t := b.reservation.getTicket()
+	if t != nil {
+		b.reservation.setHolder(t.work)
+	}
+	if t != nil && t.isJSON {
+		for _, character := range response {
+			if character < ' ' || character == '"' || character == '\\' {
+				byteCount += escapeBytes
+			}
+		}
+	}
+	if isWrite {
+		b.reservation.grow(byteCount)
+	} else if !b.reservation.tryGrow(byteCount) {
+		b.reservation.countMemoryRefusal()
+		return memoryRefusal.GetError()
+	}
+	b.reservedResultBytes += len(response)
+	return nil
 }
 
 // appendResult appends a BatchResult that has response as the field with number.

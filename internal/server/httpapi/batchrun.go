@@ -28,6 +28,8 @@ type batch struct {
 	admission    batchAdmission
 	// readyIndexes has the operations that wait only for memory.
 	readyIndexes []int
+	// reservedResultBytes is the part of the response for which reserveResult has reserved memory.
+	reservedResultBytes int
 	// progress is signalled when runningCount or pendingCount reaches 0.
 	progress chan struct{}
 

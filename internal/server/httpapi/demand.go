@@ -31,6 +31,7 @@ type demand struct {
 	operationCount int
 	// hasSeveralAccounts is set for a Batch whose operations may not all have the account of work.
 	hasSeveralAccounts bool
+	isJSON             bool
 }
 
 // getFlowKey tells the accounts and kinds of calls apart.
@@ -41,12 +42,15 @@ func (d *demand) getFlowKey() uint32 { return d.work.Account + d.work.Lane }
 func (d *demand) assignFlow(conn *connection, isWholeRequest bool) {
 	if d.operationBytes > 0 && (d.hasSeveralAccounts || !isWholeRequest) {
 		if d.work.Account++; d.hasSeveralAccounts {
-			d.work.Account = uint32(maphash.Comparable(accountSeed, conn.serial))
+			d.work.Account = conn.getAccount()
 		}
 		d.hasSeveralAccounts = true
 		d.runningBytes, d.operationBytes = d.runningBytes-d.operationBytes, 0
 	}
 }
+
+// getAccount returns the account of the work on c whose own is not known.
+func (c *connection) getAccount() uint32 { return uint32(maphash.Comparable(accountSeed, c.serial)) }
 
 // callShape tells where the requests of one procedure have the fields of a summary. A field number of 0 matches none.
 type callShape struct {
@@ -134,7 +138,7 @@ func (s *callShape) estimateDemand(message []byte, isJSON bool, heldBytes int) d
 	work.Cost = max(work.Cost, heldBytes/admission.BytesPerCost) // The queue bounds its memory by cost.
 	return demand{
 		work: work, waitingBytes: heldBytes, runningBytes: requestBytes + decodedInputFactor*len(message) + replyBytes + operationBytes,
-		replyBytes: replyBytes, operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts,
+		replyBytes: replyBytes, operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts, isJSON: isJSON,
 	}
 }
 

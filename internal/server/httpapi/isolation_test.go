@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -267,6 +268,23 @@ func TestBatchAtItsDeadlineLeavesNoOperationInTheGate(t *testing.T) {
 		require.Equal(t, 40, batches.counts["ok"])
 		require.Positive(t, batches.counts["deadline_exceeded"])
 	})
+}
+
+func TestBatchReservesTheEscapesOfItsResultsBeforeItEncodesThem(t *testing.T) {
+	const getCount, metadataBytes = 350, 8000
+	for character, expected := range map[string][]string{"v": {"ok"}, "\x01": {"ok", "resource_exhausted"}} {
+		value := keys.AppendValue(nil, 1, 1, keys.AppendBody(nil, &zephyrv1.PutRequest{UserMetadata: map[string]string{"m": strings.Repeat(character, metadataBytes)}}))
+		runInBubble(t, 2*smallestBudgetBytes, func(s *bubbleServer) {
+			s.backend.backendFunc = func(*wire.Message) *wire.Message {
+				return &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{Value: value}}}
+			}
+			var outcomes outcomeCounts
+			gets := formatOperations("get", "healthy", getCount, "")
+			s.startCall(batchPath, formatBatch(gets[:1], gets[1:]), &outcomes)
+			s.calls.Wait()
+			require.Equal(t, expected, slices.Sorted(maps.Keys(outcomes.counts)))
+		})
+	}
 }
 
 // No size between those that succeed and those that are too large is refused with a retryable error.

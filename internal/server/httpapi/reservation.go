@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 )
 
@@ -167,6 +168,9 @@ func (r *reservation) tryGrow(byteCount int) bool {
 		return true
 	}
 	byteCount, r.spareBytes = byteCount-r.spareBytes, 0
+	if r.isBatch && r.shares == nil && r.conn != nil && r.lease.IsOversized(r.getBytes()+byteCount) { // A compressed body names no account.
+		r.setHolder(admission.Work{Account: r.conn.getAccount(), Class: admission.ClassForeground})
+	}
 	isReserved := r.shares == nil && r.lease.TryReserve(byteCount) || r.shares != nil && r.tryReserveLarge(byteCount)
 	if isReserved {
 		r.byteCount.Add(int64(byteCount))
