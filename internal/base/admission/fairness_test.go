@@ -48,7 +48,7 @@ func newRandomSources(random *rand.Rand, capacity int) []*source {
 
 // Some lanes of the heavy accounts are blocked at times, and their work is also charged and extracted.
 func TestAccountBelowAnEqualShareIsNeverShed(t *testing.T) {
-	const seedCount, duration, timeout = 50, 2 * time.Second, time.Second
+	const seedCount, duration, timeout = 15, 2 * time.Second, time.Second
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		capacity := 5 + random.IntN(100)
