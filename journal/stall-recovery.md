@@ -67,6 +67,17 @@ With `slow` and a `stopped_share` of 0.15 instead, the first row had a p99 of 38
 - **The interval alone,** in the fleet simulation of one cell behind proxies: after a stall of 300 ms in all caches, the get p99 was back at its 65 ms after 1.5 s instead of 3.
 - **The affinity** was not measured alone.
 
+### Without the patch
+One run each of the commit before these changes and of a later one, which also has other work on garbage collection and scheduling.
+
+| Faults | Before | After |
+| --- | --- | --- |
+| `stall.json` | 646,000 errors, but at 7.9% steal and with a backlog from the warm-up | No error at 0.2% steal. The seconds that begin 0.5 s after a stall had a get p99 of 4.7, 4.8 and 4.4 ms. |
+| `cpu-loss.json`, at 0.1 and 0.2% steal | No error, and a get p99 of 7.4 ms | No error, and **11.8 ms**. The cause of that loss was not traced. |
+| `machine.json` | 51% steal | 36% steal, so neither run shows anything |
+
+So the earlier code passed the mild fault too, on a quiet host and without an earlier backlog.
+
 ### Tried and not kept
 | Variant | Result |
 | --- | --- |

@@ -27,3 +27,17 @@ A client that holds its calls for 1.5 ms whenever their mean latency exceeds 8 m
 `TestKnownBugOneColdSurvivorLeavesTheCallsOfBothUnbatched` shows the small packets.
 
 Two smaller misses remain. The slowest write after a pause took 442 to 631 ms, against a target of 600. A get of a key with a write in flight can wait 900 ms for its fetch from the paused leader, although the election ends after 450.
+
+## Figures before these fixes
+The runs had the faults of `workloads/faults/machine.json`, or those of one process with `--caches 2`. The table has the slowest get / write in ms, and in parentheses the highest p99 of a second after the return. Bold figures **miss** the targets.
+
+| Node | Steal | Killed | Paused | Isolated | Slow disk |
+| --- | --- | --- | --- | --- | --- |
+| Default layout, seed 1 | 0.8% | 66 / **248** (8.1 / 18) | **365** / **770** (**16** / 22) | 66 / 573 (**16** / **41**) | 38 / 492 (3.6 / 14) |
+| Default layout, seed 2 | 2.9% | 88 / 190 (7.7 / 19) | **345** / **721** (**16** / 22) | **527** / **918** (**14** / 37), **4 refusals** | 39 / 557 (3.9 / 15) |
+| Store, with `--caches 2` | 0.5% | 46 / 145 (6.9 / 24) | 64 / **606** (4.5 / 18) | 24 / 446 (3.7 / 15) | 57 / 434 (3.6 / 17) |
+| Cache, with `--caches 2` | The same run | **514** / **426** (6.8 / 18) | 56 / 80 (4.7 / 17) | 53 / 62 (**13** / 25) | |
+| Witness, with `--caches 2` | The same run | 46 / 57 (**13** / 25) | | | |
+| Store, with `--caches 2` | 3.3% | 36 / 147 (4.4 / 18) | 37 / 565 (7.4 / 26) | 29 / 557 (4.4 / 21) | **720** / **877** (3.8 / 20) |
+| Cache, with `--caches 2` | The same run | **604** / **532** (5.1 / 17) | **1,219** / **1,229** (**217** / **242**) | **976** / **999** (**43** / **54**) | |
+| Witness, with `--caches 2` | The same run | 27 / 35 (9.2 / 20) | | | |
