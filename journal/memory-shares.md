@@ -18,9 +18,23 @@ All but the last were rejected on paper.
 | Evict the oldest call when a new one has no memory | The gate would have to cancel calls in its backend. Old calls are also those of a slow but healthy range, whose writes would end with unknown outcomes. |
 | One budget, in which work moves from its account to its destination when it stalls | Chosen. Whoever routes a request knows best that it has stalled, and tells the owner of its memory through a `StallFunc`. |
 
-The budget admits everything up to 80% of its capacity, stalled or not. A program that sets `MaxOutstanding` to its number of goroutines therefore still waits through an election. A cache counts bytes by account only while a connection's memory is contended, so a usual request makes one call to its lease, as before.
+The budget admits everything up to 80% of its capacity, stalled or not. A program that sets `MaxOutstanding` to its number of goroutines therefore still waits through an election. A cache counts bytes by account only while a connection's memory is contended, so a usual request makes one call to its lease, as before. [Large HTTP calls](bugs/large-calls-fill-connection.md) needed a second step.
 
 The gate's key of account and kind, and the cache's hashed key for stalled operations, are gone. The headroom that a page needs in [the lease](client-limits.md) stays, because it holds for any number of accounts.
+
+## The cost
+
+Each pair of runs was side by side on a shared host, with all nodes of a cluster on one CPU, and the builds changed CPUs between runs. The main job had 32 clients, a two-hundredth of its keys and 12,000 operations per second for 15 s, and compares the commit of the rule with its parent. The gets over gRPC came from sequential callers, and compare that parent with a build that has all later changes to the gate and the queues.
+
+| CPU time per operation, µs | Before | After |
+| --- | --- | --- |
+| The main job's servers | 69.1, 75.4, 64.6 | 78.3, 71.9, 64.1 |
+| Its generator | 17.2, 15.3, 17.1 | 18.1, 19.2, 17.4 |
+| The servers, for a get over gRPC, sorted | 13.7, 17.0, 18.6, 21.1 | 14.4, 16.5, 20.9, 22.0 |
+
+The servers' means differ by 2.5% and 5%, and runs of one build by 17% and more, so these figures show no cost, and exclude only a large one. The generator was slower in all three pairs, by 0.3 to 3.9 µs. Its client adds only a few comparisons to a call, but that difference was not traced.
+
+By reading, a get or put that does not wait makes no further lookup or allocation at a cache or in the Go client. A native call at a proxy adds a hash of its account, two uncontended locks and two allocations. An HTTP call reads its connection's free memory twice more, and reserves its memory in one step instead of three.
 
 ## What remains
 

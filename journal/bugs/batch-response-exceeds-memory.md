@@ -6,6 +6,6 @@
 
 **Cause.** A batch charged three times the protobuf size of its response, without a refusal, because its writes may have been applied. The 17 MB of JSON were counted only once they existed. It became worse when a batch began to return the memory of its operations early, which lets more batches run.
 
-**Fix.** Each result of 1 KiB or more is reserved before it is encoded, with the escapes of JSON. A get that finds no memory gets `resource_exhausted`, like one beyond the 3 MiB of a response. The same case then peaked at 122 MiB. The results of writes are still charged without a refusal.
+**Fix.** Each result of 1 KiB or more is reserved before it is encoded, with the escapes of JSON. A get that finds no memory gets `resource_exhausted`, like one beyond the 3 MiB of a response. The same case then peaked at 123 MiB. The results of writes are still charged without a refusal.
 
 **Tests.** `TestBatchReservesTheEscapesOfItsResultsBeforeItEncodesThem`.
