@@ -279,3 +279,7 @@ The default layout took 32 µs per operation, now that a loop with distant peers
 ## Run 23: a rehearsal
 
 **Question.** In run 22, two of the three caches beside the flood lost half of their time to their hosts, and other accounts failed. Do they still, now that a slow cache does not count as a replacement? Do the scripts of the full size work with the newest build, faults and read-back included?
+
+## Run 24: the full size in cells of six
+
+**Question.** Do 25 cells of six machines in the default layout, with position holders, serve 6 million operations per second on 2 billion keys, with under 0.01% errors and a get p99 of at most 150 ms? At 60% of that, how much of the hot prefix do they serve, in two different cells, and what do a store's death and a zone's loss cost? No smaller cluster has both 106 senders per cache and 150 caches per sender, or 25 cells' draws of busy hosts.
