@@ -252,34 +252,83 @@ The default layout took 32 µs per operation, now that a loop with distant peers
 
 **Question.** What do cells of six machines in the default layout, with position holders, cost at 240,000 operations per second each from 100 proxies? At 60% of that, how many of 200,000 ascending keys per second do they serve, and which thread or queue is the limit? Do the cache's two pinned loops leave the hot range's leader too little CPU? Loopback has neither the cost of a packet nor the tunnel's thread, and two cells are the fewest between which a range can move.
 
+Runs 16 to 23 had 80 to 100 generators of one core, each with a proxy, and 40 or 80 million keys per cell. None had a violation.
+
+| Cache's loops | Load | Errors | Get p50 / p99, ms | Server µs per op | Flood served from second 5 |
+| --- | --- | --- | --- | --- | --- |
+| Two, pinned | 480,000 | 0 | 42 / 101 | 34 | |
+| One, not pinned | 480,000 | 0 | 43 / 128 | 31 | |
+| Two, pinned | 288,000 and the flood | None of others | 40 / 131 | 46 | 89,000 per second |
+| One, not pinned | 288,000 and the flood | None of others | 45 / 190 | 43 | 127,000 |
+
+The hosts took 2 to 4%. Each cache of the flooded cell read 13,000 packets per second, although its send interval of 32 to 88 ms allowed about 3,000. Half of all misses went to another machine.
+
 ## Run 17: what limits a hot range between machines
 
 **Question.** Which change raises the rate of the hot range in run 16, and which lowers the packets of the main job? The candidates are no moves for load, a sender that keeps its interval beside a blocked flow, a larger window of the range's log, replica hints, clients that avoid the caches of the flooded stores, longer rounds and a longer send interval. A throwaway build switches them at run time, and times the stages of a commit.
+
+The flood got 115,000 to 170,000 per second, and 170,000 without any other load. The order of the variants followed the hosts, which took 9 to 20%, so single runs decided nothing. In the leader, a write took about 45 ms to commit, and 26 to 131 ms to be applied. The first run was lost, because the generators waited for the import with a timeout that was meant for a run.
 
 ## Run 18: the stages of a hot range's apply jobs
 
 **Question.** In run 17 the flood's writes waited longest to be applied, although that takes a third of a core. What do the apply jobs wait for, and do larger jobs help? One cell suffices, with the 100 senders that load its tunnels.
 
+The jobs of a replica ran for 0.3 to 1 s per second, with about a third of a core of work. A trace had no sleep and no write stall in them. The store's loop had waited for a CPU as long as it had run, and the workers 1.6 times as long, with 0.8 cores idle. The tunnel's two threads run at a higher priority. Jobs of 8 MiB did not help reliably: six runs had 95,000 to 145,000 per second.
+
 ## Run 19: the candidates, switched at random
 
 **Question.** Runs 17 and 18 differ more by their hosts than by their variants. What does each candidate gain if all machines switch it on or off at random every 3 s within one long run? The new candidates are loops that are not pinned, and prefetches for large batches.
+
+One cell had the flood for 56 periods. The table has a least-squares fit over the last 2 s of each, with standard errors. With nothing switched on, the flood got 103,000 per second, and the others had a get p99 of 171 ms.
+
+| Candidate | Flood, thousands per second | Others' get p99, ms | Kept |
+| --- | --- | --- | --- |
+| Replica hints, with hints away from the flooded stores' caches | **+42** ± 6 | +11 ± 13 | Yes, the second part as a flag in replies |
+| The sender keeps its interval beside a blocked flow | **+13** ± 6 | **−54** ± 13 | Yes |
+| A send interval of at least 40 ms | +13 ± 6 | −16 ± 13 | No; see run 21 |
+| A range's log aims at 150 ms instead of 50 | +5 ± 5 | +27 ± 12 | No |
+| Rounds of 10 ms | −1 ± 6 | +20 ± 13 | No |
+| Prefetches for the retry lookups of large batches | −2 ± 6 | −1 ± 13 | No |
+| Loops that are not pinned | −4 ± 6 | +32 ± 13 | No |
+| No apply jobs of the flood on the loop | −8 ± 5 | +1 ± 12 | No |
+| Apply jobs of 8 MiB | −11 ± 5 | +23 ± 12 | No |
+
+**Wrong guess:** that the pinned loops starve the leader, as run 16 seemed to show.
+
+The main job at 240,000 per second ran for 33 periods. Replica hints saved 9% of the processes' CPU and 10% of the packets, rounds of 10 ms saved 5% and 11%, and an interval of 25 ms saved 3% and 17%. None changed the p99 by more than its noise. Only the hints were kept, because they need no new signal between a cache and its store.
 
 ## Run 20: clients that leave the flooded machines
 
 **Question.** With the reply flag, the hints and the sender's fix, and with the controllers free to move ranges, how much of the flood do two cells serve from its fifth second on? Does a longer send interval, intake or round add anything to that?
 
+Without moves for load the flood got 145,000 per second, and the flooded caches still took 55% of its puts. With moves it got 84,000, while the cell sent 180 MB/s of snapshots. An interval of at least 40 ms added 39,000 ± 13,000, and 28 ± 10 ms to the others' get p99. The longer intake, rounds and windows changed nothing.
+
 ## Run 21: no copies beside the flood
 
 **Question.** In run 20 a flooded cache that stood in for a slow one drew the whole flood, and copies of other ranges halved its rate. What do two cells serve without those two defects, and with fewer packets from a stricter packet budget?
+
+| Run | Flood served from second 5 | Others' errors | Their get p99 in the median second, before and during, ms |
+| --- | --- | --- | --- |
+| 25 s | 100% | 0 | 88, 109 |
+| 20 s, with another account | 98% | 0 | 78, 111 |
+| 117 s, with the variants switched at random | 98% | 0 | |
+
+The flooded machines lost 0 to 6% to their hosts, and had 1.2 cores idle. The limit was then the other three caches. A commit took 12 to 17 ms, and applying it 2 to 11. The interval of 40 ms added 12,000 ± 6,000 per second. It was not kept, because it would delay every call of a flooded cell on a network without queues too. A stricter packet budget gained nothing.
 
 ## Run 22: affinity between machines
 
 **Question.** A cache offers [affinity](colocation.md) only from 40,000 requests per second and loop on, which no fleet reaches. With it, a proxy would need two of a cell's six caches. Does that lower the packets and the get p99 at the full rate?
 
+**It does not.** Offers were on and off for 12 s in turn, five times each. The packets of servers and proxies and the get p99 stayed within their noise, and the hit rate was about 8 points lower with them. How many proxies took up an offer was not measured. With offers, the flood got 112,000 per second, and 25,000 calls of others failed.
+
 ## Run 23: a rehearsal
 
 **Question.** In run 22, two of the three caches beside the flood lost half of their time to their hosts, and other accounts failed. Do they still, now that a slow cache does not count as a replacement? Do the scripts of the full size work with the newest build, faults and read-back included?
 
+The scripts worked, and the question stayed open: the hosts took 14 to 65% of five of the flooded cell's six machines, so the cell was saturated without the flood. Three floods were 48, 17 and 7% served, and 235, 1,173 and 95 calls of others failed. Below 30,000 writes per second a range does not count as dominant, so other ranges were copied in the last two. The loss of a zone then failed 0.6% of the calls of a run of 45 s.
+
 ## Run 24: the full size in cells of six
 
 **Question.** Do 25 cells of six machines in the default layout, with position holders, serve 6 million operations per second on 2 billion keys, with under 0.01% errors and a get p99 of at most 150 ms? At 60% of that, how much of the hot prefix do they serve, in two different cells, and what do a store's death and a zone's loss cost? No smaller cluster has both 106 senders per cache and 150 caches per sender, or 25 cells' draws of busy hosts.
+
+[The time budget](fleet-time-budget.md#fourth-run) has the results. The run took 257 core-hours, and runs 16 to 23 together 120.

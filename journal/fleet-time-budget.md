@@ -1,6 +1,74 @@
 # Where the time goes at the full size
 
-`main` with 2 billion keys, 2 million accounts and 2,000 clients behind 106 proxies. The servers are 150 machines with four cores. In the first two runs they formed 25 cells of six: three with a store, and three with a cache and a witness. The generators have eight cores each. All are nested virtual machines on shared hosts, whose packets pass through a tunnel of one thread on their own cores. [`benchmarks/fleet`](../benchmarks/README.md#several-machines) measured everything but the CPU from outside. Each figure is from one run, and no run had a violation.
+`main` with 2 billion keys, 2 million accounts and 2,000 clients behind 106 proxies. The servers are 150 machines with four cores. In the first two runs they formed 25 cells of six with separate caches: three with a store, and three with a cache and a witness. The generators have eight cores each. All are nested virtual machines on shared hosts, whose packets pass through a tunnel of one thread on their own cores. [`benchmarks/fleet`](../benchmarks/README.md#several-machines) measured everything but the CPU from outside. Each figure is from one run, and no run had a violation.
+
+## Fourth run
+
+The 150 machines formed 25 cells of six in the default layout: each has a store with its cache and a witness, and every store has five position holders. The build is 78d28ae0. **The limit on errors is met, and that on latency is missed:** 6 million arrivals per second for 60 s had 0.0029% errors and a get p99 of 225 ms, against 0.01% and 150 ms. No class had over 0.003%. The hit rate was 42%, within the caches' first two minutes.
+
+The hosts took 10% of the servers' time and up to 45%, and 12% of the generators' and up to 64%. The generators had five loops each, and weights from the steal of a first run of 10 s. The weights were set again after the run of 60 s. Only that first run was checked against an untouched preload.
+
+| | Result | Limit | How the limit is counted |
+| --- | --- | --- | --- |
+| Goodput | [6.11 million per second](fleet-results/256x4-fourth-main.json), the highest rate offered | 60 million | 600 cores at the estimated floor of 10 µs per operation |
+| | | 13.5 million | The 540 cores that the hosts left, at that floor plus the tunnel's 30 µs |
+| | | 9.2 million | Those cores at the 59 µs that Zephyr and the tunnel took, spread evenly. Both figures fall as the load rises. |
+| Get p50 | 34 ms | 12 ms | Two round trips of the echo in the same run |
+| Get p99 | 225 ms | 48 ms | The p99 of one such round trip |
+
+| Phase | Half of the machines | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Start, s | 14.7 | 14.8 | 14.9 | No tail. All were idle until every cache was listed. |
+| Import, s | 51 | 60 | 77 | A slower machine, with steal of 40% against 6%, and two of its cell that waited for it. |
+| Connect, s | 3.1 | 4.7 | 6.2 | 10% of their time in the kernel against 5%, probably for the generator's first touch of its heap. |
+| Run: a generator's get p99, ms | 94 | 295 | 934 | Slower machines: steal of 17 to 64%, against 11%. |
+| Run: a cache's get p99, ms | 32 | 61 | 118 | Slower machines: steal of 34 to 45%, against 8%. They got about half of the mean load. |
+| Run: a cache's put p99, ms | 86 | 150 | 335 | Slower machines, or in a cell with one: steal of 19 to 39%. |
+| Run: a store's fsync p99, ms | 11 | 24 | 42 | Slower machines: steal of 34 to 45%. |
+| Read-back of 64.5 million keys, s | 7.1 | 8.1 | 15.5 | Slower machines: steal of 31 to 58%, against 7%. |
+
+| Share of the time, up to 90% | Computing | System calls | Tunnel and network stack | Waiting for the disk | Steal | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Import: server | 20% | 15% | 22% | 1% | 6% | 37% |
+| Run: server | 17% | 13% | 32% | 1% | 8% | 29% |
+| Run: generator and proxy | 27% | 14% | 17% | 0% | 11% | 31% |
+| Read-back: generator | 13% | 5% | 14% | 0% | 7% | 61% |
+
+The servers' processes took 29 µs per operation, a generator 29 and a proxy 27. A server sent 25,100 packets per second and received 22,000, and a generator 12,100 and 16,200.
+
+| Mean ms behind the proxy | Waiting to be sent | Failed attempts | Network and held replies | In the cache, for hits | In the cache, for stores |
+| --- | --- | --- | --- | --- | --- |
+| Typical get | 6 | 0 | 12 | 4 | 5 |
+| Slowest 1% of gets | 39 | 3 | 97 | 8 | 13 |
+| Typical write | 7 | 0 | 13 | | 27 |
+| Slowest 1% of writes | 33 | 9 | 77 | | 93 |
+| Typical page | 7 | 0 | 12 | | 19 |
+| Slowest 1% of pages | 35 | 6 | 82 | | 77 |
+
+These leave out failed calls, and the wait between a client and its proxy. The network's column includes the queues of the proxy's own machine.
+
+### The other runs of the fourth cluster
+
+They are in the order in which they ran, with the run of 60 s after the first. All went through proxies.
+
+| Arrivals/s | Seconds | Goodput | Errors | Get p50 / p99, ms | Echo p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| [6,000,000, cold caches and no weights](fleet-results/256x4-fourth-cold.json) | 10 | 6,119,000 | 0.012%, all of four generators | 37 / 283 | 7 / 52 |
+| [3,800,000, with a hot prefix from second 6](fleet-results/256x4-fourth-hot.json) | 26 | 3,802,000 | 12% of that account's from its second 5 on, and 283 calls of others | 31 / 262 | 7 / 71 |
+| [The same with another account](fleet-results/256x4-fourth-hot2.json) | 26 | 3,789,000 | 17%, and 20,444 calls of others | 30 / 252 | 6 / 59 |
+| [3,600,000, with faults](fleet-results/256x4-fourth-faults.json) | 45 | 3,667,000 | 0.0086% | 27 / 170 | 6 / 50 |
+
+**The hot prefix misses its target,** with 88 and 83% served against 99%. Both floods were meant for different cells, and both landed in the last one. In the first, a machine without a replica lost 38% to its host, so the three flooded caches kept a quarter of the puts. In the second, one replica's machine lost 36%, and the range changed its leader. The others' get p99 in the median second rose from 195 to 276 ms and from 173 to 283, over all cells. All 20,444 errors were those of generators on busy hosts. [The bug's entry](bugs/ascending-keys-stay-in-one-range.md) has the changes and the runs on two cells.
+
+**The zone's loss cost 333 errors,** 2 to 3 s after it began. It was a partition of at least 10 s, and the worst second had a write p99 of 1.1 s. One store was killed for good and declared dead after 30 s, and another was killed for 6 s. Neither cost an error. The other errors were not injected: 10,800 were refusals of one generator with 45% steal, and most of the rest were in a cell where one machine lost 62 to 86% to its host for 10 s. That store still answered heartbeats, and writes of its cell took up to 5 s until ranges had moved off it. Why its leaders were not handed off sooner was not traced.
+
+Controllers suspected only the stores that were killed or cut off. They moved 173 ranges for load in six minutes, 161 of them within a cell, and 32 in the run of 60 s.
+
+### What stands in the way in cells of six
+
+1. **Front ends on busy hosts.** The 52 generators whose hosts never took a quarter of any 3 s had no error and a get p99 of 93 ms, with 55% of the load. The other 54 had 328 ms and all errors. That division was made after the run, and is no result against the target. The slowest 1% of gets spend 21 ms in a cache and 136 ms before and behind it. At 60% of the rate the p99 was still 170 to 262 ms, so less CPU per call in the servers is unlikely to help. A load balancer that follows latency could, and weights from an earlier run do not follow a host that changes within seconds.
+2. **The tunnel.** It takes 1.2 cores of a server at both rates, because the packet budget fills it. A cell of six sends 60% more packets per machine than the third run's cells of three, since each store has five peers and six witnesses. [Fewer packets](fleet-runs.md#run-19-the-candidates-switched-at-random) freed CPU and did not lower the p99.
+3. **A store that its host nearly stops.** See the run with faults.
 
 ## Third run
 
