@@ -107,6 +107,8 @@ func runInBubble(t *testing.T, capacityBytes int, test func(s *bubbleServer)) {
 type outcomeCounts struct {
 	mutex  sync.Mutex
 	counts map[string]int
+	// responseBytes sums the bodies.
+	responseBytes int
 }
 
 func (c *outcomeCounts) addResponse(body []byte) {
@@ -120,7 +122,7 @@ func (c *outcomeCounts) addResponse(body []byte) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.counts == nil {
+	if c.responseBytes += len(body); c.counts == nil {
 		c.counts = map[string]int{}
 	}
 	if len(response.Results) == 0 {
@@ -347,4 +349,26 @@ func TestKnownBugCallsOfManyAccountsFillTheGateBeforeTheyStall(t *testing.T) {
 	}
 	require.Zero(t, countHealthyRefusals(20), "control: the calls stall before they fill the gate")
 	require.Positive(t, countHealthyRefusals(400))
+}
+
+// See journal/bugs/batch-response-exceeds-memory.md.
+func TestKnownBugEscapedResultsOfABatchOfWritesExceedTheBudget(t *testing.T) {
+	const deleteCount, metadataBytes = 370, 8000
+	getResponseBytes := func(character string) (byteCount int) {
+		value := keys.AppendValue(nil, 1, 1, keys.AppendBody(nil, &zephyrv1.PutRequest{UserMetadata: map[string]string{"m": strings.Repeat(character, metadataBytes)}}))
+		runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
+			s.backend.backendFunc = func(*wire.Message) *wire.Message {
+				return &wire.Message{Body: &wire.Message_WriteReply{WriteReply: &wire.WriteReply{Previous: value}}}
+			}
+			var outcomes outcomeCounts
+			deletes := formatOperations("delete", "healthy", deleteCount, `,"return_previous":true`)
+			s.startCall(batchPath, formatBatch(deletes[:1], deletes[1:]), &outcomes)
+			s.calls.Wait()
+			require.Equal(t, map[string]int{"ok": deleteCount}, outcomes.counts)
+			byteCount = outcomes.responseBytes
+		})
+		return byteCount
+	}
+	require.Less(t, getResponseBytes("v"), smallestBudgetBytes/4, "control: the metadata needs no escapes")
+	require.Greater(t, getResponseBytes("\x01"), smallestBudgetBytes)
 }
