@@ -3,6 +3,7 @@ package goheap
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime/debug"
 	"strings"
 	"testing"
@@ -30,6 +31,16 @@ func isAdvisedHuge(t *testing.T, address uintptr) bool {
 func TestHugePageAdviceOutlivesItsObject(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
+	}
+	// UseHugePages is for the start of a process. The other tests leave free spans below the advised one.
+	const childVariable = "ZEPHYR_TEST_HAS_FRESH_HEAP"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: "+t.Name())
+		return
 	}
 	const sizeBytes = 64 << 20
 	UseHugePages(sizeBytes)
