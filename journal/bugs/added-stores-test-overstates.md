@@ -7,7 +7,7 @@
 **Cause.** The test was wrong. A store takes replicas until it has 90% of the mean, from the fullest store that has a range ready to move. So the order of
 concurrent moves decides which old store keeps the rest, as the planner's own test says with its bound of 31%.
 
-**Fix.** The test requires the documented rule: every store has at least 90% of the mean. That is stricter below the mean, and looser above it, where it
-allows 17 replicas instead of 13.
+**Fix.** The test requires the documented rule: every store has at least 90% of the mean, and the planner's bound of 131%. That is stricter below the mean, and looser above it, where it
+allows 15 replicas instead of 13. An independent model-run test has confirmed that the old bound was wrong.
 
 **Rejected.** Moving ranges off any store above 111% of the mean would give the old bound, but would move cold data whenever one tenant grows on a few stores.

@@ -22,8 +22,8 @@ import (
 )
 
 // minShare is the fraction of the mean up to which a store receives replicas. The order of concurrent moves decides
-// which of the old stores keep the rest.
-const minShare = 0.9
+// which of the old stores keep the rest, so one can have up to maxShare.
+const minShare, maxShare = 0.9, 1.31
 
 func TestAddedStoresReceiveTheirShareAndMovesStop(t *testing.T) {
 	t.Parallel()
@@ -41,7 +41,8 @@ func TestAddedStoresReceiveTheirShareAndMovesStop(t *testing.T) {
 				meanCount += 1.0 / 6
 			}
 		}
-		if len(replicaCounts) != 6 || slices.Min(slices.Collect(maps.Values(replicaCounts))) < minShare*meanCount {
+		counts := slices.Collect(maps.Values(replicaCounts))
+		if len(counts) != 6 || slices.Min(counts) < minShare*meanCount || slices.Max(counts) > maxShare*meanCount {
 			return fmt.Errorf("the replica counts are %v", replicaCounts)
 		}
 		return nil

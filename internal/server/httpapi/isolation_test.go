@@ -180,7 +180,7 @@ func TestCallsForAnUnavailableCellFailNoneForAHealthyOne(t *testing.T) {
 }
 
 func TestOperationForAnUnavailableRangeFailsNoOtherOfLaterBatches(t *testing.T) {
-	const batchCount, getCount = 50, 249
+	const batchCount, getCount = 150, 249
 	for _, putAccount := range []string{"healthy", "other"} {
 		body := formatBatch(formatOperations("get", "healthy", getCount, ""), formatOperations("put", "unavailable", 1, `,"account":"`+putAccount+`"`))
 		runInBubble(t, smallBudgetBytes, func(s *bubbleServer) {
@@ -293,7 +293,7 @@ func TestBatchReservesTheEscapesOfItsResultsBeforeItEncodesThem(t *testing.T) {
 func TestEachSizeOfABatchHasAFinalResultOnTheSmallestNode(t *testing.T) {
 	for _, name := range []string{"put", "get"} {
 		codes := map[string]bool{}
-		for bucketBytes := 1700; bucketBytes < 2200; bucketBytes += 100 { // The backend validates nothing.
+		for bucketBytes := 1500; bucketBytes < 2200; bucketBytes += 50 { // The backend validates nothing.
 			operations := formatOperations(name, "healthy"+strings.Repeat("y", bucketBytes), keys.MaxBatchOperations, "")
 			runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
 				var outcomes outcomeCounts
