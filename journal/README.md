@@ -490,6 +490,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A returning store knew no running node](bugs/returned-store-knows-no-running-node.md)
 - [A returned store stayed fenced after half of the recovered range had left the cell](bugs/returned-store-stays-fenced.md)
 - [A range waits for a dead store after all of its witnesses were revoked](bugs/revoked-witnesses-beside-dead-store.md)
+- [The promise check expected a new ID after the rollback of an empty store](bugs/rollback-of-empty-store.md)
 - [A voter that was rolled back to a learner lost a write](bugs/rolled-back-learner.md)
 - [Salvage applied a write that the range had refused](bugs/salvage-applies-refused-write.md)
 - [Uncommitted entries of an earlier release replaced acknowledged objects in a salvage](bugs/salvage-applies-uncommitted-format-3-entries.md)

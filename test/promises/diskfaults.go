@@ -19,23 +19,24 @@ const (
 
 var maxRollbackAges = []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, time.Second, 4 * time.Second}
 
-// pickStore prefers the leader of a user range.
-func (i *injector) pickStore() string {
-	r := i.pickUserRange()
+// pickStore returns the leader of r or one of candidates.
+func (i *injector) pickStore(r *zephyrv1.RangeStatus, candidates []string) string {
 	if r.Leader != "" && i.random.IntN(2) == 0 {
 		return r.Leader
 	}
-	return i.pickNodes(r.Cell, localcluster.RoleStore)[0]
+	return pickElement(i.random, candidates)
 }
 
 func (i *injector) wipeStore() error {
-	name := i.pickStore()
+	r := i.pickUserRange()
+	name := i.pickStore(r, i.pickNodes(r.Cell, localcluster.RoleStore))
 	i.logAction("wipe %s", name)
 	return i.replaceDisk(name, i.cluster.Wipe)
 }
 
 func (i *injector) rollBackStore() error {
-	name := i.pickStore()
+	r := i.pickUserRange()
+	name := i.pickStore(r, r.Voters) // A store without a replica loses nothing, and keeps its ID.
 	if err := i.cluster.SaveDisk(name); err != nil {
 		return err
 	}

@@ -1,0 +1,10 @@
+# The promise check expected a new ID after the rollback of an empty store
+
+**Found by** repeating the test suite. `TestPromisesHoldWithPositionHolders` failed with the seed 13578598964289746273.
+
+**How it showed.** The first fault was a rollback, and the check then waited 90 s for the store to give up its ID.
+
+**Cause.** The check was wrong. It chose among all stores of a range's cell. In a cell of six, that store had joined 3 s earlier, and by the controller's events got its first replica
+2 s after the rollback. It had acknowledged nothing, so its old disk was current.
+
+**Fix.** The fault chooses among the voters of a range, to which it also sends a write. It still requires the new ID.
