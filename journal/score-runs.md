@@ -69,3 +69,28 @@ The next runs have `--server-cpus 0-7`, faults of 3 s that are 6 to 10 s apart, 
 | | The limits are met for good after that kill, with a target of 5 s | **9 s** with 6% steal, and 4 s in another run | 4 s |
 
 An earlier build shed up to 31,727 requests when all witnesses restarted at the full 520,000 arrivals/s on 16 cores. In constant overload, with `fall-through-all.json --key-scale 2.5` and 224 MiB per store, its goodput fell from 350,000–440,000 to 187,000–201,000 until the caches had refilled, without an election.
+
+## The main job on 721eff7e
+
+"This release" is 721eff7e here. The runs had `--ramp-up 10s --warmup 22s`.
+
+These runs have the default layout, on an EPYC of family 25, in the order of the rows. The last three had another machine of that family. The first measured version (`5bd26d8`) and the previous release (`4aa021f`) have their own generators, and caches in processes of their own. A percentile is that of the worst class, and server CPU includes the time for which loops poll. No request failed unless its row says so.
+
+| Build | Run | Arrivals/s | Per core | Steal | Limits | Get p50 / p99 / p99.9, ms | Write p99 / p99.9, ms | LIST p99 / p99.9, ms | Server / generator µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| This release | 20 s, the first on a new machine | 600,000 | 49,630 | 0.4% | **missed**, 2.5% errors | 3.1 / 1,294 / 1,966 | 1,802 / 3,146 | 2,589 / 4,391 | 16.6 / 19.5 |
+| First | 15 s, 5 million keys | 40,000 | 3,390 | 0.1% | met | 1.9 / 4.0 / 9 | 6 / 13 | 7 / 16 | 178 / 84 |
+| Previous | 20 s, seed 1 | 340,000 | 28,870 | 0.7% | met | 2.0 / 4.9 / 13 | 14 / 21 | 11 / 22 | 25.6 / 30.7 |
+| This release | 300 s, seed 1 | 600,000 | 50,930 | 0.1% | **missed** | 2.4 / **8.7** / **45** | **72** / **332** | **55** / **307** | 16.8 / 18.3 |
+| Previous | 20 s, seed 2 | 370,000 | 31,390 | 0.1% | met | 2.0 / 4.6 / 14 | 13 / 23 | 10 / 23 | 23.2 / 28.3 |
+| This release | 300 s, seed 2 | 600,000 | 50,930 | 0.1% | **missed** | 2.3 / 4.7 / 19 | 15 / **117** | 10 / 80 | 16.3 / 17.8 |
+| Previous | 20 s, seed 3 | 400,000 | 33,940 | 0.1% | met | 2.1 / 4.9 / 15 | 13 / 23 | 10 / 26 | 22.3 / 27.1 |
+| This release | 300 s, seed 3 | 600,000 | 50,930 | 0.1% | met | 2.4 / 4.99 / 18 | 17 / 71 | 10 / 37 | 16.6 / 18.2 |
+| This release | 20 s, seed 1 | 660,000 | 56,030 | 0.5% | **missed** | 2.4 / **5.3** / 14 | 17 / 27 | 11 / 23 | 14.9 / 17.1 |
+| This release | 300 s, seed 1, the first on a new machine | 540,000 | 45,840 | 3.1% | **missed** | 2.5 / **26** / **117** | **137** / **315** | **152** / **332** | 18.3 / 19.8 |
+| This release | 300 s, seed 2 | 540,000 | 45,840 | 0.1% | met | 2.2 / 4.2 / 15 | 14 / 32 | 9 / 25 | 17.7 / 19.0 |
+| This release | 300 s, seed 3 | 540,000 | 45,840 | 0.1% | **missed** | 2.2 / 4.4 / 19 | 15 / **180** | 9 / **119** | 17.7 / 18.9 |
+
+**No rate is shown to meet the limits with three seeds for 300 s.** Rates below 540,000 were not tried, and neither was a higher one of the previous release. At 600,000 arrivals/s the caches' loops are about 80% busy. The median second's get p99 rose from 3.8 to about 4.6 ms in each long run at that rate, and 24 to 52 of its seconds exceeded 5 ms. Eight of those follow the period of the generator's garbage collection. [The journal](time-budget.md#the-third-table) shows where the time goes.
+
+The long runs at 600,000 had a hit rate of 42%. Their [merge debt](beyond-memory.md#merge-debt) was 0 for about 180 s, peaked at 554 to 658 MB before second 240, and ended at 217 to 280 MB. A key then took 133 to 135 bytes of disk per replica, with the versions that merges had yet to drop.

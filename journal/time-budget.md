@@ -230,3 +230,9 @@ One such run had a backlog until second 20. After a process had touched all 121 
 - **The goal of 75,000 per core** leaves 13.3 µs per operation for everything, which is less than the work takes now. The profile is flat: the entry table's updates are 0.3 µs, and no other removable step exceeds that.
 - **A collection** still costs 36,000 to 86,000 slow gets. A store allocates about 12 MB/s, of which the operations of LISTs are a quarter.
 - **Steal.** Three of the six machines that these runs were given lost over 20% of their CPU time, and no rate near the target holds then.
+
+### The scored runs
+[They](../docs/performance.md#caches-in-the-stores-processes) timed c80c0e7b against 721eff7e, and the host took over 20% from the second pair on. The one quiet run of c80c0e7b **missed the limits** with a get p99 of 5.7 ms.
+Its hit rate was 67% instead of 42%, so its clients had no affinity.
+
+The likely cause is da6b1cf1, which lets an affinity skip every flooded cache. The class `logs` writes about 48,000 keys per second, and from 40,000 in one range a store counts as flooded, so with three stores all caches are skipped. That is from reading the code, and no run has confirmed it.
