@@ -112,3 +112,12 @@ func TestKnownBugOneColdSurvivorLeavesTheCallsOfBothUnbatched(t *testing.T) {
 	require.Greater(t, getBatchSize(offer), 1.5*maxUnbatchedSize, "control: both survivors offer affinity")
 	require.Less(t, getBatchSize(0), maxUnbatchedSize)
 }
+
+func TestAffinityOutlastsAFloodOfAllStores(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.respond = func(string) *wire.Message {
+		return &wire.Message{AffinityRequestRate: 40_000, IsStoreFlooded: true, Body: &wire.Message_GetReply{GetReply: &wire.GetReply{}}}
+	}
+	_, share := f.measureLargestShare(500*time.Microsecond, 10*time.Second)
+	require.Greater(t, share, 0.95)
+}
