@@ -78,9 +78,11 @@ func (a *affinity) markCaches(hasAffinity bool) {
 // findCache returns the first healthy cache with a replica for o and no flood, or nil. It prefers one with a held batch,
 // whose packet o can share.
 func (a *affinity) findCache(o *Operation, now time.Duration) (first *cacheConn) {
+	// With three stores, one range floods all. Leaving the affinity would then only double their packets.
+	avoidsFloods := slices.ContainsFunc(a.order, func(cache *cacheConn) bool { return !cache.isFlooded() })
 	for _, cache := range a.order {
 		switch {
-		case slices.Contains(o.remoteCaches, cache), cache.isFlooded(), !cache.health.CheckHealth(now):
+		case slices.Contains(o.remoteCaches, cache), avoidsFloods && cache.isFlooded(), !cache.health.CheckHealth(now):
 		case len(cache.batch.operations) > 0:
 			return cache
 		case first == nil:
