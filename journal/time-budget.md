@@ -235,4 +235,6 @@ One such run had a backlog until second 20. After a process had touched all 121 
 [They](../docs/performance.md#caches-in-the-stores-processes) timed c80c0e7b against 721eff7e, and the host took over 20% from the second pair on. The one quiet run of c80c0e7b **missed the limits** with a get p99 of 5.7 ms.
 Its hit rate was 67% instead of 42%, so its clients had no affinity.
 
-The likely cause is da6b1cf1, which lets an affinity skip every flooded cache. The class `logs` writes about 48,000 keys per second, and from 40,000 in one range a store counts as flooded, so with three stores all caches are skipped. That is from reading the code, and no run has confirmed it.
+The cause is da6b1cf1, which lets an affinity skip every flooded cache. The class `logs` writes about 48,000 keys per second, and from 40,000 in one range a store counts as flooded, so with three stores all caches are skipped.
+
+With [the fix](bugs/flood-flag-ends-affinity.md), 629bea6d had a hit rate of 42% and **met the limits with seeds 1, 2 and 3**, at a get p99 of 4.1 to 4.3 ms and 0.1% steal on another machine. Those runs lasted 210 s, where the target asks for 300. Between them, 721eff7e met the limits in one of three runs of 20 s.
