@@ -93,6 +93,7 @@ func (p *proposer) proposeWrites(l *leadership) {
 			entry.recycle()
 			continue
 		}
+		entry.command.RecordsLocationsInHeads = clusterversion.GetRangeVersion(r.GetSummary()) >= clusterversion.V6
 		q.proposals = append(q.proposals, indexedProposal{entry, r.GetLog().GetLastIndex() + 1})
 		l.execute(l.Propose(&entry.command))
 	}

@@ -22,11 +22,16 @@ location that the key has enqueued tells a stale one from a new one. That record
 acknowledgement the range otherwise equals one that never had the location. No store with bounded space can keep it. Checking only the entries that are still in the queue would add a seek to every put, and would
 end its protection just when the bytes are freed. The listing withholds a location that was written back, so a loss needs a read that is older than the collectors' `min_age`.
 
-A second independent model-run test found that a location which `DeleteVersion` enqueues is never remembered. That is open, and no fix has been tried. It would rewrite the key's current
-object at each such deletion, without a new revision, and would still miss a key whose latest version is a delete marker.
+**Versions and attachments.** A second independent model-run test found that a location which `DeleteVersion` enqueues was never remembered. Neither was one that a suspended delete,
+an `Update` of a noncurrent version or a write of attachments enqueued. Now the head of a key's history has the last 16 of its versions, and outlives the last noncurrent version for them. The head of its attachments has the last 16 of
+those. One step after every operation checks both, and a `WriteAttachments` with a location also reads the object. A field of the log entry asks for this, so earlier logs replay as before.
+
+The current object's list was rejected for them. Each deletion would have rewritten the object, and 16 deletions would have filled the list, after which an upload of the same bytes needs `if_revision`.
+A put that names no attachment does not read their head, because that would add a lookup to every conditional put, and an attachment has a condition of its own. The cost is up to 132 bytes per head, one small
+record for a key whose noncurrent versions have all been enqueued, and 2 bytes per log entry.
 
 The listing's limit for large keys has [its own entry](garbage-of-large-key.md).
 
 **Cost.** 11 bytes for an object's first enqueued location, and 8 for each further one, which is at most 35 for one that was only put. In three alternating runs on a shared machine, evaluating a plain put took 34 to 42 ns before and 41 to 42 ns after the change for puts, and one with `enqueue_previous` 0.3 and 0.9 µs. Encoding an object of a response takes 3 to 12 ns more. A garbage listing makes three more seeks per key, which raised its time in the store from 1.5 to 5.4 µs per entry, with 100,000 keys in memory.
 
-**Tests.** `TestWriteStoresNoLocationThatAnUpdateHasEnqueued`, `TestWriteStoresNoneOfTheLastLocationsThatItsKeyHasEnqueued` and `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation`.
+**Tests.** `TestWriteStoresNoLocationThatAnUpdateHasEnqueued`, `TestWriteStoresNoneOfTheLastLocationsThatItsKeyHasEnqueued`, `TestNoCallStoresOneOfTheLastLocationsThatAnyCallHasEnqueued` and `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation`.

@@ -6,7 +6,7 @@ import (
 
 // A key has two kinds of records in [Attachments]. The first byte of the suffix tells them apart:
 //
-//	0x00        the head, which exists while the key has attachments: their number, in the place of a version
+//	0x00        the head, which exists while the key has attachments: their number, in the place of a version, and [EnqueuedLocations]
 //	0x01 name   an attachment: an encoded zephyr.v1.Attachment with its revision, modified_at, location and value
 const (
 	AttachmentHeadKind byte = iota

@@ -19,7 +19,8 @@ const (
 )
 
 // EnqueuedLocations has the hashes of the last locations that the Put of one version, the writes before it and its Updates
-// have put into the garbage queue, oldest first. It is the last field of that version's body, from version 6 on.
+// have put into the garbage queue, oldest first. It is the last field of that version's body, from version 6 on. The heads
+// of a key's history and of its attachments have the same field, for all versions and for all attachments.
 type EnqueuedLocations []byte
 
 // GetEnqueuedLocations returns the field of a stored value, which it aliases.

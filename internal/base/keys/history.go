@@ -9,7 +9,8 @@ import (
 
 // A key has three kinds of records in [History]. The first byte of the suffix tells them apart:
 //
-//	0x00               the head: a [HistoryHead], which exists while the key has a record of the next kind
+//	0x00               the head: a [HistoryHead], which exists while the key has a record of the next kind. It may
+//	                   end with [EnqueuedLocations], and then stays until the key has no version.
 //	0x01 ^version(8)   a noncurrent version or a delete marker: its stored value. The newest sorts first.
 //	0x02 digest(16)    the version that has a source_version with this SHA-256, be it current or not
 //

@@ -16,6 +16,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/listing"
@@ -109,7 +110,9 @@ func (s *testStore) applyCommand(rangeID uint64, command *wire.Command) Outcome 
 }
 
 func (s *testStore) applyWrites(rangeID uint64, writes ...*wire.Write) []*wire.WriteResult {
-	outcome := s.applyCommand(rangeID, newCommand(writes...))
+	command := newCommand(writes...)
+	command.RecordsLocationsInHeads = clusterversion.GetRangeVersion(s.states[rangeID].Range) >= clusterversion.V6
+	outcome := s.applyCommand(rangeID, command)
 	require.False(s.t, outcome.IsRejected)
 	return outcome.Results
 }

@@ -164,14 +164,6 @@ func TestKnownBugUnconditionalPutRestoresALocationThatItsKeyHasForgotten(t *test
 	}
 }
 
-func TestKnownBugPutRestoresTheLocationOfADeletedVersion(t *testing.T) {
-	s, first := newVersionedStore(t), &zephyrv1.PutRequest{Versioning: enabled, Location: []byte("old"), EnqueuePrevious: true}
-	s.applyWrites(1, encodeWrite("k", writeop.EncodePut, first), newVersionedPut("k"))
-	deletion := encodeWrite("k", writeop.EncodeDeleteVersion, &zephyrv1.DeleteVersionRequest{Version: new(uint64(1)), EnqueuePrevious: true})
-	require.NotEmpty(t, s.applyWrites(1, deletion, newAcknowledgement("k", 1))[0].Previous)
-	require.Zero(t, s.applyWrites(1, encodeWrite("k", writeop.EncodePut, first))[0].Code)
-}
-
 func TestDeleteMarkerAcceptsOnlyAnUpdateOfItsRevisionFromVersion6(t *testing.T) {
 	for _, version := range []clusterversion.Version{clusterversion.V5, clusterversion.V6} {
 		s, marker := newStore(t), new(uint64(1))

@@ -31,7 +31,7 @@ func (b *Batch) setVersionedKeys(state *wire.RangeState, versioned versionedkeys
 // getReads returns the cost of write, with the reads that it needs in a range whose keys with a history are in versioned.
 func getReads(write *wire.Write, versioned versionedkeys.Set) writeop.Cost {
 	cost := writeop.Decode(write).GetCost()
-	if len(versioned) > 0 && cost.RequiresNoHistory && versioned.Contains(write.Key) {
+	if len(versioned) > 0 && (cost.RequiresNoHistory || cost.UsesEnqueuedLocations) && versioned.Contains(write.Key) {
 		cost.ReadsPrevious, cost.ReadsHistory = true, true
 	}
 	return cost

@@ -47,6 +47,7 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 	entry.number++
 	entry.evaluation.UnixNanoseconds, entry.evaluation.LastVersion = command.UnixNanoseconds, state.LastVersion
 	entry.evaluation.RangeVersion, entry.evaluation.Records = clusterversion.GetRangeVersion(state.Range), (*batchReader)(b)
+	entry.evaluation.RecordsLocationsInHeads = command.RecordsLocationsInHeads
 	entry.deletedKeys, entry.partlyDeletedKeys = nil, nil
 	entry.result, entry.recordsDeletes, entry.deleteCount, entry.deletedKeyBytes = nil, len(state.ImportHistory.GetSpans()) > 0 || state.ImportHistory.GetRestore() != nil, 0, 0
 	if returnsResults {
@@ -79,9 +80,10 @@ func (b *Batch) recordResult(write *wire.Write, result *wire.WriteResult) {
 
 // applyWrite applies the first of writes, and fills result. The others are the rest of its entry.
 func (b *Batch) applyWrite(state *wire.RangeState, writes []*wire.Write, result *wire.WriteResult) error {
-	operation, entry := writeop.Decode(writes[0]), &b.entry
+	entry := &b.entry
 	e, cost := &entry.evaluation, getReads(writes[0], b.conditions.versioned)
 	entry.anchor, e.Previous, e.HistoryHead, e.MayHaveHistory = writes[0].Key, nil, nil, cost.ReadsHistory
+	e.AttachmentHead, e.Attachments = nil, e.Attachments[:0]
 	if cost.ReadsPrevious {
 		e.Previous = b.takeConditionValue(writes)
 	}
@@ -89,7 +91,7 @@ func (b *Batch) applyWrite(state *wire.RangeState, writes []*wire.Write, result 
 		e.HistoryHead = b.takeConditionValue(writes)
 	}
 	if cost.ReadsAttachments {
-		e.AttachmentHead, e.Attachments = b.takeConditionValue(writes), e.Attachments[:0]
+		e.AttachmentHead = b.takeConditionValue(writes)
 		for range writes[0].Arguments.Attachments {
 			e.Attachments = append(e.Attachments, b.takeConditionValue(writes))
 		}
@@ -100,7 +102,7 @@ func (b *Batch) applyWrite(state *wire.RangeState, writes []*wire.Write, result 
 			return cmp.Or(entry.readError, err)
 		}
 	}
-	mutations := operation.Evaluate(e, result)
+	mutations := e.EvaluateWrite(writes[0], result)
 	for index := range mutations {
 		b.applyMutation(&mutations[index])
 		if cost.FreesSpace && mutations[index].Keyspace == keys.Objects {

@@ -32,8 +32,9 @@ func (a *attachmentWrite) BuildRequest(accountName, requestID string) *wire.Mess
 
 func (a *attachmentWrite) GetCost() Cost {
 	readsLatest := hasLatestCondition((*wire.Write)(a))
+	storesLocation := slices.ContainsFunc(a.Arguments.Attachments, func(a *wire.AttachmentArguments) bool { return len(a.Location) > 0 })
 	return Cost{
-		ReadsPrevious: readsLatest, ReadsHistory: readsLatest, ReadsAttachments: true,
+		ReadsPrevious: readsLatest || storesLocation, ReadsHistory: readsLatest, UsesEnqueuedLocations: storesLocation, ReadsAttachments: true,
 		CopiesPrevious: enqueuesAttachment(a.Arguments), FreesSpace: !putsAttachment(a.Arguments),
 	}
 }
@@ -164,6 +165,7 @@ func (e *Evaluation) changeAttachments(write *wire.Write, revision uint64) {
 	if revision == 0 && putsAttachment(write.Arguments) {
 		revision = e.takeVersion()
 	}
+	enqueued := keys.GetEnqueuedLocations(e.AttachmentHead)
 	for index, a := range write.Arguments.Attachments {
 		previous := e.Attachments[index]
 		next := Mutation{Keyspace: keys.Attachments, Suffix: e.retainAppended(keys.AppendAttachmentSuffix(e.arena, a.Name))}
@@ -176,26 +178,30 @@ func (e *Evaluation) changeAttachments(write *wire.Write, revision uint64) {
 		default:
 			continue
 		}
-		if e.addMutation(next); a.EnqueuePrevious {
-			e.enqueueAttachment(write, previous)
+		if e.addMutation(next); a.EnqueuePrevious && e.enqueueAttachment(write, previous) && e.RecordsLocationsInHeads {
+			enqueued = enqueued.AddLocation(keys.GetLocation(previous))
 		}
 	}
-	if count := e.countNextAttachments(write.Arguments); count != keys.GetVersion(e.AttachmentHead) {
-		head := e.retainAppended(keys.AppendVersionValue(e.arena, count))
-		e.addMutation(Mutation{Keyspace: keys.Attachments, Suffix: attachmentHeadSuffix, Body: head, IsDelete: count == 0})
+	var head []byte
+	if count := e.countNextAttachments(write.Arguments); count > 0 {
+		head = e.retainAppended(enqueued.AppendField(keys.AppendVersionValue(e.arena, count)))
+	}
+	if !bytes.Equal(head, e.AttachmentHead) {
+		e.addMutation(Mutation{Keyspace: keys.Attachments, Suffix: attachmentHeadSuffix, Body: head, IsDelete: head == nil})
 	}
 }
 
 // enqueueAttachment adds the location of the stored attachment removed to the garbage queue, unless write stores it again.
 // The entry takes a version of its own, because the attachments of one write share their revision.
-func (e *Evaluation) enqueueAttachment(write *wire.Write, removed []byte) {
+func (e *Evaluation) enqueueAttachment(write *wire.Write, removed []byte) (isEnqueued bool) {
 	location := keys.GetLocation(removed)
 	if len(location) == 0 || bytes.Equal(location, keys.GetLocation(write.Body)) || attachesLocation(write, location) {
-		return
+		return false
 	}
 	modifiedUnixNanoseconds, _ := keys.SplitValue(removed)
 	object := keys.AppendAttachmentBody(keys.AppendValue(e.arena, e.takeVersion(), modifiedUnixNanoseconds, nil), location, nil)
-	e.enqueueGarbage(e.retainAppended(object), nil)
+	e.addGarbageRecord(e.retainAppended(object))
+	return true
 }
 
 // attachesLocation reports whether write gives location to an attachment. It is false for an empty one.

@@ -70,7 +70,7 @@ func (d *versionDeletion) Evaluate(e *Evaluation, result *wire.WriteResult) []Mu
 	if d.EnqueuePrevious {
 		e.enqueueGarbage(removed, nil)
 	}
-	h.storeHead(e)
+	e.nextHead, e.hasNextHead = h.Head, true
 	return e.recordChange((*wire.Write)(d), zephyrv1.ChangeKind_CHANGE_KIND_DELETE_VERSION, promoted, removed)
 }
 

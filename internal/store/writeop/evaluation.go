@@ -3,6 +3,7 @@ package writeop
 import (
 	"bytes"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
@@ -27,14 +28,34 @@ type Evaluation struct {
 	LastVersion uint64
 	// RangeVersion is the version of the range's state machine.
 	RangeVersion clusterversion.Version
+	// RecordsLocationsInHeads is that of the wire.Command.
+	RecordsLocationsInHeads bool
 
 	// mutations is the result of Evaluate so far, and arena has their suffixes and some of their bodies.
 	mutations []Mutation
 	arena     []byte
 	// removedNullVersion is the stored value of the noncurrent null version that the operation has removed, or empty.
 	removedNullVersion []byte
-	// enqueuedLocation is that of the operation's last garbage entry, or empty.
+	// enqueuedLocation is that of the version that the operation has enqueued, or empty.
 	enqueuedLocation []byte
+	// nextHead is the head of the anchor's history after the operation, if hasNextHead is set.
+	nextHead    keys.HistoryHead
+	hasNextHead bool
+}
+
+// EvaluateWrite is Operation.Evaluate with the steps that all operations share.
+func (e *Evaluation) EvaluateWrite(write *wire.Write, result *wire.WriteResult) []Mutation {
+	lastVersion := e.LastVersion
+	mutations := Decode(write).Evaluate(e, result)
+	if len(mutations) == 0 || write.Arguments == nil && len(e.HistoryHead) == 0 {
+		return mutations
+	}
+	if e.storesRecordedLocation(write) {
+		e.LastVersion, *result = lastVersion, wire.WriteResult{Code: wire.Code_CODE_FAILED_PRECONDITION, Reason: wire.Reason_REASON_LOCATION_ENQUEUED}
+		return nil
+	}
+	e.storeHistoryHead()
+	return e.mutations
 }
 
 // RecordReader reads dependent records by their whole keys. Its results stay valid, and are empty if there is no
@@ -48,7 +69,7 @@ type RecordReader interface {
 // Reset prepares e for the next operation, and invalidates the mutations of the last one.
 func (e *Evaluation) Reset() {
 	clear(e.mutations)
-	e.mutations, e.arena, e.removedNullVersion, e.enqueuedLocation = e.mutations[:0], e.arena[:0], nil, nil
+	e.mutations, e.arena, e.removedNullVersion, e.enqueuedLocation, e.hasNextHead = e.mutations[:0], e.arena[:0], nil, nil, false
 }
 
 // TakeMemory returns an empty Evaluation with the buffers of e.
@@ -96,6 +117,10 @@ func (e *Evaluation) enqueueGarbage(removed, nextBody []byte) {
 		return
 	}
 	e.enqueuedLocation = location
+	e.addGarbageRecord(removed)
+}
+
+func (e *Evaluation) addGarbageRecord(removed []byte) {
 	suffix := e.retainAppended(keys.AppendGarbageSuffix(e.arena, keys.GetRevision(removed)))
 	e.addMutation(Mutation{Keyspace: keys.Garbage, Suffix: suffix, Body: e.retainAppended(keys.AppendGarbageValue(e.arena, removed, e.UnixNanoseconds))})
 }

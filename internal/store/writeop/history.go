@@ -83,7 +83,7 @@ func (e *Evaluation) openHistory(anchor []byte) History {
 
 // checkNoHistory reports whether the anchor has at most a current null version. If not, it sets result.
 func (e *Evaluation) checkNoHistory(result *wire.WriteResult) bool {
-	if e.MayHaveHistory && (len(e.HistoryHead) > 0 || keys.DecodeVersionFields(e.Previous).IsVersioned) {
+	if e.MayHaveHistory && (keys.DecodeHistoryHead(e.HistoryHead) != keys.HistoryHead{} || keys.DecodeVersionFields(e.Previous).IsVersioned) {
 		result.Code, result.Reason = wire.Code_CODE_FAILED_PRECONDITION, wire.Reason_REASON_HAS_VERSIONS
 		return false
 	}
@@ -133,7 +133,7 @@ func extendHistory(write *wire.Write, e *Evaluation, result *wire.WriteResult) (
 		suffix := e.retainAppended(keys.AppendSourceSuffix(e.arena, added.SourceVersion))
 		e.addMutation(Mutation{Keyspace: keys.History, Suffix: suffix, Body: e.retainAppended(keys.AppendVersionValue(e.arena, addedVersion))})
 	}
-	h.storeHead(e)
+	e.nextHead, e.hasNextHead = h.Head, true
 	return removed, true
 }
 
@@ -158,15 +158,32 @@ func (h *History) removeRecord(e *Evaluation, version uint64) {
 
 var headSuffix = []byte{keys.HistoryHeadKind}
 
-// storeHead stores h.Head if it has changed. A key with a single version thus has no record in keys.History.
-func (h *History) storeHead(e *Evaluation) {
+// storeHistoryHead follows the other mutations of an operation, and stores the head if it has changed. A key with a single
+// version keeps its head only for the enqueued locations.
+func (e *Evaluation) storeHistoryHead() {
+	if !e.hasNextHead {
+		e.nextHead = keys.DecodeHistoryHead(e.HistoryHead)
+	}
+	hasRecords := e.nextHead != keys.HistoryHead{}
 	var value []byte
-	if h.Head != (keys.HistoryHead{}) {
-		value = e.retainAppended(keys.AppendHistoryHead(e.arena, h.Head))
+	if hasRecords || len(e.HistoryHead) > 0 && e.leavesObject() {
+		if enqueued := e.getNextHistoryLocations(); hasRecords || len(enqueued) > 0 {
+			value = e.retainAppended(enqueued.AppendField(keys.AppendHistoryHead(e.arena, e.nextHead)))
+		}
 	}
 	if !bytes.Equal(value, e.HistoryHead) {
 		e.addMutation(Mutation{Keyspace: keys.History, Suffix: headSuffix, Body: value, IsDelete: value == nil})
 	}
+}
+
+// leavesObject reports whether the anchor has an object after e.mutations.
+func (e *Evaluation) leavesObject() bool {
+	for index := range e.mutations {
+		if e.mutations[index].Keyspace == keys.Objects {
+			return !e.mutations[index].IsDelete
+		}
+	}
+	return len(e.Previous) > 0
 }
 
 // moveToHistory returns object, a mutation of the anchor's object, as one of the record of its version.

@@ -68,3 +68,50 @@ func (e *Evaluation) inheritEnqueuedLocations(write *wire.Write) []byte {
 	}
 	return write.Body
 }
+
+// An object cannot record what is enqueued beside it or in its place. So the head of a key's history records the enqueued
+// locations of all its versions, and the head of its attachments those of the attachments.
+
+// getNextHistoryLocations returns the enqueued locations for the head of the anchor's history after the operation.
+func (e *Evaluation) getNextHistoryLocations() keys.EnqueuedLocations {
+	enqueued := keys.GetEnqueuedLocations(e.HistoryHead)
+	if !e.RecordsLocationsInHeads {
+		return enqueued
+	}
+	if len(enqueued) == 0 {
+		enqueued = keys.GetEnqueuedLocations(e.Previous)
+	}
+	if len(e.enqueuedLocation) > 0 {
+		enqueued = enqueued.AddLocation(e.enqueuedLocation)
+	}
+	return enqueued
+}
+
+// storesRecordedLocation reports whether write gives a record a location that the anchor's object or one of its heads
+// records as enqueued. An import may do that, because it takes the location out of the queue.
+func (e *Evaluation) storesRecordedLocation(write *wire.Write) bool {
+	if cost := Decode(write).GetCost(); !cost.ReadsPrevious && !cost.ReadsAttachments || write.Arguments.GetImport() != nil {
+		return false
+	}
+	enqueued := slices.Concat(keys.GetEnqueuedLocations(e.HistoryHead), keys.GetEnqueuedLocations(e.AttachmentHead))
+	if e.RecordsLocationsInHeads && write.Arguments.GetWritesOnlyAttachments() { // The other operations have passed checkLocations.
+		enqueued = append(enqueued, keys.GetEnqueuedLocations(e.Previous)...)
+	}
+	if len(enqueued) == 0 {
+		return false
+	}
+	isRefused := func(location []byte) bool {
+		return len(location) > 0 && enqueued.Contains(location) && !e.hasLocation(write, location)
+	}
+	return isRefused(keys.GetLocation(write.Body)) || isRefused(write.Arguments.GetUpdate().GetLocation()) ||
+		slices.ContainsFunc(write.Arguments.GetAttachments(), func(a *wire.AttachmentArguments) bool { return isRefused(a.Location) })
+}
+
+// hasLocation reports whether the anchor's object, or a record that write names, has location. Records can share one, and
+// the garbage queue withholds it until the last of them is gone.
+func (e *Evaluation) hasLocation(write *wire.Write, location []byte) bool {
+	isEqual := func(value []byte) bool { return bytes.Equal(keys.GetLocation(value), location) }
+	selector := write.Arguments.GetUpdate().GetSelector()
+	return Decode(write).GetCost().ReadsPrevious && isEqual(e.Previous) || slices.ContainsFunc(e.Attachments, isEqual) ||
+		selector != nil && isEqual(e.openHistory(write.Key).FindVersion(selector))
+}

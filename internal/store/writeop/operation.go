@@ -21,7 +21,7 @@ type Operation interface {
 	// is among them if the operation can change the answer of a Get, and it invalidates the cached object.
 	AppendKeyHashes(hashes []uint64) []uint64
 	// Evaluate sets result, which is empty, and returns the changes. A failed condition returns none. Every replica
-	// calls it, so it may depend only on the operation and on e. The mutations are valid until e.Reset.
+	// calls it through e.EvaluateWrite, so it may depend only on the operation and on e. The mutations are valid until e.Reset.
 	Evaluate(e *Evaluation, result *wire.WriteResult) []Mutation
 
 	// BuildRequest returns a request that has this encoding, for the cache of another cell.
@@ -61,6 +61,8 @@ type Cost struct {
 	// RequiresNoHistory means that the operation would destroy a version. A replica that cannot exclude a history of the anchor
 	// must read as for ReadsHistory, and set Evaluation.MayHaveHistory.
 	RequiresNoHistory bool
+	// UsesEnqueuedLocations makes such a replica read as for ReadsHistory too, for the enqueued locations in the head.
+	UsesEnqueuedLocations bool
 	// ReadsAttachments makes every replica read the head of the anchor's attachments, and each that the operation names.
 	ReadsAttachments bool
 	// CopiesPrevious means that the operation stores a copy of that object. See admission.MaxCopyingWrites.

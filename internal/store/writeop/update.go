@@ -54,7 +54,8 @@ func (u *update) BuildRequest(accountName, requestID string) *wire.Message {
 }
 
 func (u *update) GetCost() Cost {
-	return Cost{ReadsPrevious: true, ReadsHistory: u.Arguments.Update.Selector != nil, CopiesPrevious: true, ReturnsPrevious: true}
+	change := u.Arguments.Update
+	return Cost{ReadsPrevious: true, ReadsHistory: change.Selector != nil, UsesEnqueuedLocations: change.Location != nil, CopiesPrevious: true, ReturnsPrevious: true}
 }
 
 func (u *update) AppendKeyHashes(hashes []uint64) []uint64 { return append(hashes, keys.Hash(u.Key)) }

@@ -31,6 +31,8 @@ type Command struct {
 	Change          *Change  `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
 	// Every replica computes a checksum of its state at this entry.
 	ComputesChecksum bool `protobuf:"varint,6,opt,name=computes_checksum,json=computesChecksum,proto3" json:"computes_checksum,omitempty"`
+	// The writes record the locations that they enqueue in the heads of their keys. It needs a range of version 6.
+	RecordsLocationsInHeads bool `protobuf:"varint,10,opt,name=records_locations_in_heads,json=recordsLocationsInHeads,proto3" json:"records_locations_in_heads,omitempty"`
 	// An import of files comes with a change that only raises the generation.
 	Import        *Import `protobuf:"bytes,16,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -98,6 +100,13 @@ func (x *Command) GetChange() *Change {
 func (x *Command) GetComputesChecksum() bool {
 	if x != nil {
 		return x.ComputesChecksum
+	}
+	return false
+}
+
+func (x *Command) GetRecordsLocationsInHeads() bool {
+	if x != nil {
+		return x.RecordsLocationsInHeads
 	}
 	return false
 }
@@ -350,13 +359,15 @@ var File_zephyr_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\"\xa1\x02\n" +
+	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\"\xde\x02\n" +
 	"\aCommand\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x03 \x01(\x03R\x0funixNanoseconds\x12-\n" +
 	"\x06writes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\x12.\n" +
 	"\x06change\x18\x05 \x01(\v2\x16.zephyr.wire.v1.ChangeR\x06change\x12+\n" +
-	"\x11computes_checksum\x18\x06 \x01(\bR\x10computesChecksum\x12.\n" +
+	"\x11computes_checksum\x18\x06 \x01(\bR\x10computesChecksum\x12;\n" +
+	"\x1arecords_locations_in_heads\x18\n" +
+	" \x01(\bR\x17recordsLocationsInHeads\x12.\n" +
 	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03J\x04\b\a\x10\n" +
 	"\"\xd3\x01\n" +
 	"\x06Change\x12'\n" +

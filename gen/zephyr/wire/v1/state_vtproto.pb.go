@@ -29,6 +29,7 @@ func (m *Command) CloneVT() *Command {
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.Change = m.Change.CloneVT()
 	r.ComputesChecksum = m.ComputesChecksum
+	r.RecordsLocationsInHeads = m.RecordsLocationsInHeads
 	r.Import = m.Import.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
@@ -170,6 +171,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.ComputesChecksum != that.ComputesChecksum {
+		return false
+	}
+	if this.RecordsLocationsInHeads != that.RecordsLocationsInHeads {
 		return false
 	}
 	if !this.Import.EqualVT(that.Import) {
@@ -339,6 +343,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.RecordsLocationsInHeads {
+		i--
+		if m.RecordsLocationsInHeads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ComputesChecksum {
 		i--
@@ -658,6 +672,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ComputesChecksum {
 		n += 2
 	}
+	if m.RecordsLocationsInHeads {
+		n += 2
+	}
 	if m.Import != nil {
 		l = m.Import.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -918,6 +935,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ComputesChecksum = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsLocationsInHeads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsLocationsInHeads = bool(v != 0)
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
@@ -1721,6 +1758,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ComputesChecksum = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsLocationsInHeads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsLocationsInHeads = bool(v != 0)
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
