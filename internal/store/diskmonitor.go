@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
@@ -85,11 +86,24 @@ func (m *diskMonitor) setUsage(usage vfs.DiskUsage) {
 	}
 	if isFull := m.shortage != nil; isFull != m.isFull {
 		m.isFull = isFull
-		m.machine.SetDiskFull(isFull)
 		m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", m.availableBytes)
 	}
+	m.machine.SetRecordLimits(m.computeRecordLimits())
 	m.metrics.diskAvailableBytes.Set(float64(m.availableBytes))
 	m.metrics.diskCapacityBytes.Set(float64(m.capacityBytes))
+}
+
+// computeRecordLimits leaves the results of DeleteVersion as much of a full disk as the tombstones, and the memory that the
+// index of the records may take and does not need.
+func (m *diskMonitor) computeRecordLimits() *apply.RecordLimits {
+	if !m.isFull {
+		return nil
+	}
+	recordBytes, _ := m.machine.GetRequestSizes()
+	return &apply.RecordLimits{
+		MaxStoredBytes:   int64(m.availableBytes / tombstoneSpaceDivisor / recordExpansion),
+		MaxBufferedBytes: getMaxRecordBytes(m.config.MemoryBytes) - recordBytes,
+	}
 }
 
 func (m *diskMonitor) getReserveBytes() uint64 { return min(diskReserveBytes, m.getMaxReserveBytes()) }

@@ -6,12 +6,15 @@
 
 **Cause.** The result has the removed version, and so does the deduplication record, for 35 s. The call therefore counted as a copy, and took as much space as it freed.
 
-**Fix.** Without `enqueue_previous` and `change_label` it is admitted like a plain delete. A store whose disk is at its reserve records a result of over 256 bytes as expired. That is a local decision, and
-needs no gate. A promoted object counts like a tombstone, so the existing limit covers the space that it takes. A request field for a result without the object would have left existing programs unable to delete.
+**Fix.** Without `enqueue_previous` and `change_label` it is admitted like a plain delete. A promoted object counts like a tombstone, so the existing limit covers the space that it takes. A request field for a result without the object would have left existing programs unable to delete.
 
-**Cost.** The first reply is whole, but a retry at a store whose disk was full gets `deadline_exceeded`. An exact retry needs the very bytes that the call must free. The first form of this fix
-answered it without `user_metadata`, which was a wrong answer instead of an error.
+A store whose disk is at its reserve still stores the results while its records take at most an eighth of the free space. Beyond that, each replica keeps a result of over 256 bytes in memory, and stores the record as expired. The memory is
+what the index of the records may take and does not need, and the engine lends it. Once that is used up, the oldest results are evicted. These are local decisions, and need no gate.
 
-That weakens the promise of the first result, and is not necessary: the store could keep a bounded number of such results in memory. So it is a known issue.
+**Earlier forms.** The first answered a retry without `user_metadata`, which was a wrong answer instead of an error. The second kept no large result on a full disk, so every such retry got `deadline_exceeded`.
+A third evicted nothing, and stored the results again once the memory was full. On disks of 300 MiB under stores of 256 MiB, 12,000 deletions of 8 KB then took 37 s instead of 2, and in another run puts were still refused 20 s later.
 
-**Tests.** `TestPlainVersionDeletionPassesAFullDisk` and `TestKnownBugFullDiskForgetsTheResultOfAVersionDeletion`.
+**What remains.** A restart or an eviction loses a result in memory, and a snapshot does not carry them. A result that outlives a crash needs the very bytes that the call must free, for 35 s. Storing all of them would close the gap, but no
+`DeleteVersion` would then free any space within that time, and the puts of all tenants would wait for it.
+
+**Tests.** `TestPlainVersionDeletionPassesAFullDisk`, `TestRetryOfAVersionDeletionOnFullDisksGetsItsFirstResultFromAnyLeader`, `TestResultBufferIsBoundedAndExpires` and `TestKnownBugRestartOnAFullDiskForgetsABufferedResult`.

@@ -108,16 +108,8 @@ func TestPlainVersionDeletionPassesAFullDisk(t *testing.T) {
 	previous := &zephyrv1.Object{}
 	require.NoError(t, previous.UnmarshalVT(s.requireSuccess(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetWriteReply().Previous))
 	require.Equal(t, metadata, previous.UserMetadata)
-	require.Contains(t, s.waitForReply(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetError().GetMessage(), "a full disk has not kept the first result")
-}
-
-func TestKnownBugFullDiskForgetsTheResultOfAVersionDeletion(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	version := s.putObject(&zephyrv1.PutRequest{Key: leftKey, Location: make([]byte, 300), Versioning: zephyrv1.Versioning_VERSIONING_ENABLED}).Version
-	s.setFreeSpace(s.getLeader(leftKey), reserveBytes*2/5)
-	request := &zephyrv1.DeleteVersionRequest{Bucket: simulation.Bucket, Key: leftKey, Version: &version, RequestId: "id", FirstSentAt: timestamppb.New(s.process.WallTime())}
-	s.requireSuccess(s.startCall(s.writerCache, method.DeleteVersion.Wrap(request), callTimeout))
-	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, s.waitForReply(s.startCall(s.writerCache, method.DeleteVersion.Wrap(request), callTimeout)).GetError().GetCode())
+	require.NoError(t, previous.UnmarshalVT(s.requireSuccess(s.startCall(s.writerCache, newRequest(request), callTimeout)).GetWriteReply().Previous))
+	require.Equal(t, metadata, previous.UserMetadata)
 }
 
 func TestRetryGetsItsFirstResultWhileTheDiskOrTheQueueIsFull(t *testing.T) {

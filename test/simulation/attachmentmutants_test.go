@@ -25,7 +25,7 @@ var attachmentMutants = []mutant{
 	{"scans-resume-before-a-promoted-object", statePackage, replace("store/apply", "passedVersion == 0 || nextVersion < passedVersion", "true")},
 
 	{"unversioned-write-replaces-only-version", simulationPackage, replace("store/writeop", " || keys.DecodeVersionFields(e.Previous).IsVersioned", "")},
-	{"unversioned-write-ignores-head", simulationPackage, replace("store/writeop", "len(e.HistoryHead) > 0 || ", "")},
+	{"unversioned-write-ignores-head", simulationPackage, replace("store/writeop", "keys.DecodeHistoryHead(e.HistoryHead) != keys.HistoryHead{} || ", "")},
 	{"unversioned-write-passes-after-split", statePackage, replace("store/apply", "versioned.Restrict(GetSpan(d))", "nil")},
 	{"unversioned-write-passes-after-merge", scenariosPackage, replace("store/apply", "Union(absorbed.VersionedBounds)", "Union(nil)")},
 	{"versioned-bounds-end-with-boot", statePackage, replace("store/apply", "value = appendBytesField(value, versionedBoundField, bound)", "_ = bound")},

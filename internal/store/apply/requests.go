@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -16,6 +17,7 @@ import (
 type requestStore struct {
 	engine storage.Engine
 	table  dedup.Table
+	buffer dedup.ResultBuffer
 	blobs  blobReader
 	// spans has each blob from before its commit until after the history covers it.
 	spans dedup.SpanIndex
@@ -165,7 +167,21 @@ func (m *StateMachine) readRequestBucket(number uint64, visit func(blob []byte) 
 // dedup.Table.Lookup does. It sees every committed batch and never waits for the disk. After
 // UNAVAILABLE, the caller has LoadRequestedRecords called.
 func (m *StateMachine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.WriteResult {
-	return m.requests.table.Lookup(write, wallTime, m.requests.blobs.tryRead)
+	result := m.requests.table.Lookup(write, wallTime, m.requests.blobs.tryRead)
+	if result.GetCode() == wire.Code_CODE_DEADLINE_EXCEEDED {
+		return cmp.Or(m.requests.buffer.FindResult(write), result)
+	}
+	return result
+}
+
+// tryBufferResult reports whether the disk lacks the space for previous, the result of write, and the memory has taken it.
+func (m *StateMachine) tryBufferResult(write *wire.Write, previous []byte) bool {
+	limits := m.recordLimits.Load()
+	if liveBytes, _ := m.GetRequestSizes(); limits == nil || liveBytes+int64(dedup.GetRecordSize(len(previous))) <= limits.MaxStoredBytes {
+		return false
+	}
+	m.requests.buffer.Add(write, previous, limits.MaxBufferedBytes)
+	return true
 }
 
 // LoadRequestedRecords reads what LookupRequest has lacked from the disk.
@@ -181,12 +197,15 @@ func (m *StateMachine) GetRequestSizes() (liveBytes, insertedBytes int64) {
 	return m.requests.table.GetSizes()
 }
 
-// GetRequestMemoryBytes returns the memory of the index of the deduplication records.
-func (m *StateMachine) GetRequestMemoryBytes() int64 { return m.requests.table.GetMemoryBytes() }
+// GetRequestMemoryBytes returns the memory of the index of the deduplication records, and of the buffered results.
+func (m *StateMachine) GetRequestMemoryBytes() int64 {
+	return m.requests.table.GetMemoryBytes() + m.requests.buffer.GetMemoryBytes()
+}
 
 // ExpireRequests evicts old deduplication records. The store calls it about once a second, with a
 // monotonic now. It blocks during a write stall.
 func (m *StateMachine) ExpireRequests(now time.Duration, wallTime time.Time) error {
+	m.requests.buffer.Expire(now)
 	if err := m.requests.expireRecords(now, wallTime, m.readRequestBucket); err != nil {
 		return fmt.Errorf("expire deduplication records: %w", err)
 	}

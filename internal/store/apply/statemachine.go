@@ -29,11 +29,18 @@ type StateMachine struct {
 	pageLimits    pageLimits
 	// receivedRequestBytes is the sum of receivedRequests.byteCount.
 	receivedRequestBytes atomic.Int64
-	isDiskFull           atomic.Bool
+	recordLimits         atomic.Pointer[RecordLimits]
 }
 
-// SetDiskFull tells whether the disk is at its reserve. That affects only deduplication records, which are not replicated state.
-func (m *StateMachine) SetDiskFull(isFull bool) { m.isDiskFull.Store(isFull) }
+// RecordLimits divides the large results of plain DeleteVersion calls between a full disk and the memory.
+type RecordLimits struct {
+	// A result is stored while all records are within MaxStoredBytes, as dedup.GetRecordSize counts them. Otherwise it
+	// is buffered, among the newest such results of up to MaxBufferedBytes.
+	MaxStoredBytes, MaxBufferedBytes int64
+}
+
+// SetRecordLimits takes nil unless the disk is at its reserve. It affects only deduplication records, which are not replicated state.
+func (m *StateMachine) SetRecordLimits(limits *RecordLimits) { m.recordLimits.Store(limits) }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close.
 func New(engine storage.Engine) (*StateMachine, error) {

@@ -70,9 +70,9 @@ func (b *Batch) applyWrites(outcome *Outcome, command *wire.Command, returnsResu
 }
 
 // recordResult adds the deduplication record of write. On a full disk, a large result of a plain DeleteVersion would take
-// as much space as the write frees. Its record then only refuses the retries, as for a write whose record has expired.
+// as much space as the write frees. If the memory keeps it instead, the record is that of a write whose result has expired.
 func (b *Batch) recordResult(write *wire.Write, result *wire.WriteResult) {
-	if len(result.Previous) > maxFullDiskResultBytes && b.machine.isDiskFull.Load() && writeop.IsPlainVersionDeletion(write) {
+	if len(result.Previous) > maxFullDiskResultBytes && writeop.IsPlainVersionDeletion(write) && b.machine.tryBufferResult(write, result.Previous) {
 		result = &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
 	}
 	b.section.Add(write, result)
