@@ -19,10 +19,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
-	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
-	"github.com/zephyrline/zephyr/test/release"
 )
 
 // flakyAdmin gives three of every four calls of a method the answer that they get while the controller of cell 1 is silent.
@@ -183,38 +181,4 @@ func TestInterruptedRestoreOfACellContinuesWithAnotherBackup(t *testing.T) {
 	require.NoError(t, restoreCell(1, func(*wire.Import) bool { return false }))
 	require.Equal(t, expected, c.readContent())
 	c.waitUntilVerified()
-}
-
-// The old binary gives up a handshake as soon as it reads the cluster's version, so it never learns of its replacement.
-func TestKnownBugReplacedCellOfAnOlderReleaseServesAfterTheFinalization(t *testing.T) {
-	t.Parallel()
-	previousPath, err := release.Build(t.Context(), clusterversion.V5, t.TempDir())
-	require.NoError(t, err)
-	c := startCluster(t, localcluster.Options{Binary: previousPath, Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{
-		localcluster.RoleStore: {"--witness-lease=2s"},
-	}})
-	c.runClientCommand("split", backupBucket+"/m", "--cell", "2").requireSuccess(t)
-	c.putObject("z")
-	for _, machine := range c.groupIntoMachines()[:3] {
-		c.installBinary(machine, binaryPath)
-	}
-	c.loseCell(2)
-	c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, `first run "zephyr restore --cell 2"`)
-	c.runClientCommand("restore", "--cell", "2", "--empty", "--confirm-stopped").requireSuccess(t)
-	waitUntil(t, "the upgrade is finalized", func() error {
-		if result := c.runClientCommand("upgrade", "finalize"); result.exitCode != 0 {
-			return fmt.Errorf("%+v", result)
-		}
-		return nil
-	})
-	c.runClientCommand("get", backupBucket+"/z").requireFailure(t, 3, "does not exist")
-	for _, name := range c.listStoreNames(2) {
-		require.NoError(t, c.Restart(newContext(t), name))
-	}
-	waitUntil(t, "the replaced cell serves its object", func() error {
-		if result := runZephyr(t, "get", backupBucket+"/z", "--timeout", "1s", "--endpoint", c.Endpoints()[1]); result.exitCode != 0 {
-			return fmt.Errorf("%+v", result)
-		}
-		return nil
-	})
 }

@@ -101,7 +101,11 @@ func (c *rootController) announceToSilentCells() {
 func (c *rootController) handleRequest(r request, control *wire.Control) {
 	switch body := control.Body.(type) {
 	case *wire.Control_CellReport:
-		c.handleCellReport(r, body.CellReport)
+		if err := c.loop.GetIdentity().CheckPeerVersion(r.conn.GetPeerVersion()); err != nil {
+			c.handleOutdatedReport(r, body.CellReport, err)
+		} else {
+			c.handleCellReport(r, body.CellReport)
+		}
 	case *wire.Control_FinalizeUpgrade:
 		c.handleFinalizeUpgrade(r, body.FinalizeUpgrade)
 	case *wire.Control_GetSettings:

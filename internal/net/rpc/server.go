@@ -79,6 +79,13 @@ func getPermittedRoles(message *wire.Message) event.Role {
 	return event.RoleNode
 }
 
+// IsPermittedToOutdatedPeer reports whether a node whose binary is older than the cluster's version may send message.
+// These are the calls by which its controller can learn that its cell has been replaced. None has an effect.
+func IsPermittedToOutdatedPeer(message *wire.Message) bool {
+	control := message.GetControl()
+	return message.GetPing() != nil || control.GetListCells() != nil || control.GetCellReport() != nil
+}
+
 // Reply sends reply as the answer to request, unless request expects none.
 func Reply(conn event.Conn, request, reply *wire.Message) {
 	if request.CallId != 0 {

@@ -55,6 +55,8 @@ type conn struct {
 	isClosed  bool
 	// isClientOnly is that of the preambles.
 	isClientOnly bool
+	// isVersionUnchecked is set, on a connection that defersVersionCheck has accepted, until the peer proves to be current.
+	isVersionUnchecked bool
 	// isDirty is set while the connection is in set.dirty.
 	isDirty bool
 	// needsStream is set if a message in frames must not be lost.
@@ -161,7 +163,7 @@ func (c *conn) attach(result *handshakeResult) {
 		return
 	}
 	c.socket, c.tls, c.datagrams, c.binding = result.socket, result.tls, result.datagrams, result.binding
-	c.isClientOnly, c.decoder.senderVersion = result.isClientOnly, result.peerVersion
+	c.isClientOnly, c.isVersionUnchecked, c.decoder.senderVersion = result.isClientOnly, result.isVersionUnchecked, result.peerVersion
 	if !c.isInbound {
 		c.pathRoundTrip = c.socket.getMinRoundTrip()
 		c.set.loop.peers.recordPath(c.pathRoundTrip)
@@ -264,7 +266,7 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte, mayYield bool
 		if err != nil {
 			c.refuseFrame(err)
 		}
-		if message == nil {
+		if message == nil || c.isVersionUnchecked && !c.admitUncheckedMessage(message) {
 			break
 		}
 		data = rest

@@ -31,6 +31,8 @@ type handshakeResult struct {
 	// peerVersion is, for an acceptor, the lowest version with which the dialer can have accepted its preamble.
 	peerVersion  clusterversion.Version
 	isClientOnly bool
+	// isVersionUnchecked means that the acceptor's preamble has named the oldest version instead of the cluster's.
+	isVersionUnchecked bool
 }
 
 // handshake is one end's part in establishing a connection. After the TLS handshake, the dialer and
@@ -42,6 +44,8 @@ type handshake struct {
 	isDialer  bool
 	// servesClients lets an acceptor agree to clientFormatVersion.
 	servesClients bool
+	// hostsControllers is Limits.HostsControllers of an acceptor.
+	hostsControllers bool
 	// loopIndex is the index of an acceptor's loop among those of its listener.
 	loopIndex int
 }
@@ -79,7 +83,7 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 	if h.isDialer {
 		result.binding = event.Binding{Expected: h.own.identity, Acceptor: peer.identity}
 		result.peerVersion = max(result.peerVersion, peer.binaryVersion)
-	} else if !peer.isClientOnly {
+	} else if result.isVersionUnchecked = h.defersVersionCheck(peer); !peer.isClientOnly && !result.isVersionUnchecked {
 		result.peerVersion = max(result.peerVersion, h.own.identity.ClusterVersion)
 	}
 	if err := result.binding.Check(); err != nil {
@@ -102,7 +106,7 @@ func (h handshake) exchangePreambles(stream io.ReadWriter) (peer preamble, err e
 	if h.isDialer {
 		return offerPreamble(stream, h.own)
 	}
-	return answerPreamble(stream, h.own, h.servesClients)
+	return h.answerPreamble(stream)
 }
 
 func (h handshake) agreeOnPath(result *handshakeResult) (_ datagramPath, err error) {

@@ -27,7 +27,7 @@ func (l *Loop) SetIdentity(identity event.Identity) {
 func (c *conn) enforceBinding() {
 	identity := c.set.loop.GetIdentity()
 	err := c.binding.Recheck(identity, !c.isInbound)
-	if err == nil && !c.isClientOnly {
+	if err == nil && !c.isClientOnly && !c.isVersionUnchecked {
 		err = identity.CheckPeerVersion(c.GetPeerVersion())
 	}
 	if err != nil {

@@ -38,6 +38,8 @@ type Limits struct {
 	Clients *budget.Budget
 	// ServesClients permits the requests of the client role.
 	ServesClients bool
+	// HostsControllers lets a node of an earlier release send the messages of rpc.IsPermittedToOutdatedPeer.
+	HostsControllers bool
 }
 
 // clientState is the part of an inbound connection that only a client has.

@@ -125,7 +125,9 @@ func (l *Listener) acceptConnection(tcp *net.TCPConn, lease *budget.Lease, loopI
 	defer cancel()
 	own := preamble{identity: loop.GetIdentity(), binaryVersion: clusterversion.Latest}
 	servesClients := l.limits.ServesClients || l.limits.Clients == nil
-	result, err := handshake{tlsConfig: l.tlsConfig, own: own, servesClients: servesClients, loopIndex: loopIndex}.perform(ctx, tcp)
+	result, err := handshake{
+		tlsConfig: l.tlsConfig, own: own, servesClients: servesClients, hostsControllers: l.limits.HostsControllers, loopIndex: loopIndex,
+	}.perform(ctx, tcp)
 	if err != nil {
 		// A peer that disconnects without sending anything is only probing the port.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

@@ -86,14 +86,18 @@ func offerPreamble(stream io.ReadWriter, own preamble) (peer preamble, err error
 	return peer, err
 }
 
-// answerPreamble sends own even if it refuses the dialer's preamble, so that both can name the cause.
-func answerPreamble(stream io.ReadWriter, own preamble, servesClients bool) (peer preamble, err error) {
+// answerPreamble sends h.own even if it refuses the dialer's preamble, so that both can name the cause.
+func (h handshake) answerPreamble(stream io.ReadWriter) (peer preamble, err error) {
 	peer, err = readPreamble(stream)
 	if errors.Is(err, io.EOF) {
 		return preamble{}, err
 	}
-	if own.isClientOnly = peer.isClientOnly && servesClients && peer.address == ""; own.isClientOnly != peer.isClientOnly {
+	own := h.own
+	if own.isClientOnly = peer.isClientOnly && h.servesClients && peer.address == ""; own.isClientOnly != peer.isClientOnly {
 		err = newVersionError(peer.getVersion(), own.getVersion())
+	}
+	if h.defersVersionCheck(peer) {
+		own.identity.ClusterVersion = clusterversion.Oldest
 	}
 	return peer, errors.Join(err, writePreamble(stream, own))
 }

@@ -23,10 +23,10 @@ func TestOnlyClientsOfCachesUseTheClientFormat(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var offer, answer bytes.Buffer
 			require.NoError(t, writePreamble(&offer, preamble{address: test.dialerAddress, isClientOnly: true}))
-			_, refusal := answerPreamble(struct {
+			_, refusal := handshake{servesClients: test.servesClients}.answerPreamble(struct {
 				io.Reader
 				io.Writer
-			}{&offer, &answer}, preamble{}, test.servesClients)
+			}{&offer, &answer})
 			answered, err := readPreamble(&answer)
 			require.NoError(t, err)
 			require.Equal(t, test.isAccepted, answered.isClientOnly)

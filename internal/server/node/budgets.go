@@ -123,6 +123,7 @@ func (n *node) applyBudgets() error {
 	}
 	n.listener.SetLimits(transport.Limits{
 		Handshakes: n.budgets.nativeHandshakes, Clients: n.budgets.clients, ServesClients: n.config.servesClients(),
+		HostsControllers: n.config.Role == wire.NodeRole_NODE_ROLE_STORE,
 	})
 	registerBudgetMetrics(n.metrics, "native_handshakes", n.budgets.nativeHandshakes)
 	registerBudgetMetrics(n.metrics, "http_handshakes", n.budgets.httpHandshakes)

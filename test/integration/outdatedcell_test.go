@@ -1,0 +1,113 @@
+package integration
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/test/release"
+)
+
+// startClusterWithOutdatedCell returns a finalized cluster whose cell 2 was lost with the binary of version, and has been
+// replaced. Only the stores of that cell are down. They have the key "z", which the cluster lacks.
+func startClusterWithOutdatedCell(t *testing.T, version clusterversion.Version) *testCluster {
+	previousPath, err := release.Build(t.Context(), version, t.TempDir())
+	require.NoError(t, err)
+	c := startCluster(t, localcluster.Options{Binary: previousPath, Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{
+		localcluster.RoleStore: {"--witness-lease=2s"},
+	}})
+	c.runClientCommand("split", backupBucket+"/m", "--cell", "2").requireSuccess(t)
+	c.putObject("z")
+	for _, machine := range c.groupIntoMachines()[:3] {
+		c.installBinary(machine, binaryPath)
+	}
+	c.loseCell(2)
+	replaceCell := func() {
+		c.runClientCommand("restore", "--cell", "2", "--empty", "--confirm-stopped").requireSuccess(t)
+	}
+	if version > clusterversion.V4 {
+		c.runClientCommand("upgrade", "finalize").requireFailure(t, 4, `first run "zephyr restore --cell 2"`)
+		replaceCell()
+	}
+	waitUntil(t, "the upgrade is finalized", func() error {
+		if result := c.runClientCommand("upgrade", "finalize"); result.exitCode != 0 {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	if version == clusterversion.V4 {
+		replaceCell()
+	}
+	c.runClientCommand("get", backupBucket+"/z").requireFailure(t, 3, "does not exist")
+	return c
+}
+
+func (c *testCluster) bootOutdatedCell() {
+	for _, name := range c.listStoreNames(2) {
+		require.NoError(c.t, c.Restart(newContext(c.t), name))
+	}
+}
+
+func (c *testCluster) callOutdatedCell(command string) commandResult {
+	return runZephyr(c.t, command, backupBucket+"/z", "--timeout", "1s", "--endpoint", c.Endpoints()[1])
+}
+
+// requireOutdatedCellServesNothing repeats its calls for longer than a controller waits before it removes a replica.
+func (c *testCluster) requireOutdatedCellServesNothing() {
+	for start := time.Now(); time.Since(start) < 4*time.Second; {
+		for _, command := range []string{"get", "put"} {
+			result := c.callOutdatedCell(command)
+			require.Equal(c.t, 1, result.exitCode, "%s: %+v", command, result)
+		}
+	}
+}
+
+func TestReplacedCellOfVersion5ServesNothingAfterTheFinalization(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithOutdatedCell(t, clusterversion.V5)
+	c.bootOutdatedCell()
+	waitUntilLogged(t, c.GetLogPath(c.listStoreNames(2)[0]), "cell 2 was declared lost")
+	c.requireOutdatedCellServesNothing()
+}
+
+// A cell of version 4 asks no other before it serves. It must stop once it has reported to the root, and keep its data.
+func TestKnownBugReplacedCellOfVersion4ServesUntilItReachesTheRoot(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithOutdatedCell(t, clusterversion.V4)
+	c.bootOutdatedCell()
+	waitUntil(t, "the cache has a route that leaves its cell", func() error {
+		if result := c.callOutdatedCell("get"); !strings.Contains(result.stderr, "the peer uses wire format version 6") {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	c.requireOutdatedCellServesNothing()
+
+	for _, name := range c.listStoreNames(1) {
+		require.NoError(t, c.Pause(name))
+	}
+	for _, name := range c.listStoreNames(2) {
+		require.NoError(t, c.Kill(name))
+	}
+	for _, node := range c.Nodes() {
+		if node.Cell == 2 && node.Role == localcluster.RoleCache {
+			require.NoError(t, c.Kill(node.Name))
+			require.NoError(t, c.Restart(newContext(t), node.Name))
+		}
+	}
+	c.bootOutdatedCell()
+	waitUntil(t, "the replaced cell serves its object", func() error {
+		if result := c.callOutdatedCell("get"); result.exitCode != 0 {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	for _, name := range c.listStoreNames(1) {
+		require.NoError(t, c.Resume(name))
+	}
+}
