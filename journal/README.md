@@ -407,6 +407,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A very old range counted as recovered, and its recovery repeated versions](bugs/old-range-counts-as-recovered.md)
 - [One failing link stopped ranges for the clients of a cache](bugs/one-link-cuts-cache-off.md)
 - [A witness at the address of a dead cache called valid writes invalid](bugs/other-role-at-cache-address.md)
+- [A replaced cell of an older release never learned of its replacement](bugs/outdated-cell-misses-replacement.md)
 - [An outdated descriptor hid an unreachable range](bugs/outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bugs/outdated-route-is-kept.md)
 - [One outdated witness verified a rolled-back cell](bugs/outdated-witness.md)

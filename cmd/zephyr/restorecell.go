@@ -50,7 +50,7 @@ func (m *restoreMode) confirmStoppedCell(command *cobra.Command) error {
 		return nil
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "All machines of cell %d must be off, and stay off until their disks are erased. A cell that boots or resumes\n"+
-		"without reaching another one, or with an older release than the cluster's version, serves outdated objects,\n"+
+		"without reaching another one, or with a release of version 4, serves outdated objects,\n"+
 		"and acknowledges writes that are lost.\n", m.lostCell)
 	if !m.isEmpty {
 		fmt.Fprintln(command.ErrOrStderr(), "No garbage collector may have freed, or go on to free, an entry that is newer than the backup. The restored object would lack its bytes.")

@@ -13,6 +13,7 @@ func (m *membership) updateUnreachableStores() {
 	idsByWorker := make([][]uint32, len(m.workers))
 	runOnWorkers(m.workers, func(w *worker, finish func()) {
 		idsByWorker[w.relay.ownIndex] = w.router.listUnreachableStores(members)
+		w.members = members
 		finish()
 	}, func() {
 		m.report.UnreachableStoreIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByWorker...))))

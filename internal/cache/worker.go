@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/control/settings"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -43,6 +44,9 @@ type worker struct {
 	getPool   pool[get]
 	writePool pool[write]
 	replies   replyMessages
+	// members is from the cell's controller, and shared with the other workers.
+	members []*wire.Node
+	node    *wire.Node
 	// valueBuffer is scratch space of write.fillEntry.
 	valueBuffer []byte
 }
@@ -51,6 +55,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	grants := newGrantTable(register)
 	w := &worker{
 		loop:        loop,
+		node:        config.Node,
 		spanQueries: spanQueryTable{},
 		entries:     newEntryBatcher(loop, entries),
 		router:      newRouter(loop, config.Node, spans, grants),
@@ -80,6 +85,9 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 		w.router.feed.addWatcher(conn, message.GetWatchRouting())
 	case message.GetRequestRegistration() != nil:
 		w.router.requestRegistration(message.GetRequestRegistration().Cell)
+	case message.GetControl().GetListMembers() != nil:
+		list := &wire.ControlResponse_ListMembers{ListMembers: &wire.MemberList{Nodes: append([]*wire.Node{w.node}, w.members...)}}
+		rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_ControlResponse{ControlResponse: &wire.ControlResponse{Body: list}}})
 	case message.CallId != 0:
 		if conn.Role()&event.RoleNode == 0 {
 			message.HopCount = 0 // A forwarded request can pass the admission queue.

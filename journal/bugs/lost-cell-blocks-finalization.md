@@ -21,7 +21,4 @@ others. Version 4 asks no other cell. Version 5 asks, but gives up the handshake
 So the finalization now skips a lost cell only at version 4, which has no other way out. At version 5 it asks for the restore first, which keeps the cell's
 query working until the operator has erased its disks. That costs the record of deletes which `import-unproven` needs, because only a restore at version 6 keeps one.
 
-A cell whose disks outlast the finalization is still exposed. Answering every dialer with the old version, and allowing an old one only this query, was not built.
-It would help only version 5, and replace the one check that keeps old nodes out of a finalized cluster.
-
-The operator already confirms that the machines stay off, and the prompt now names this case. `TestKnownBugReplacedCellOfAnOlderReleaseServesAfterTheFinalization` shows it.
+A cell whose disks outlast the finalization was still exposed, until [a later fix](outdated-cell-misses-replacement.md).

@@ -1,10 +1,17 @@
 # A new controller forgets that a witness or cache has crashed
 
-**Found by** an independent model-run test of [the earlier fix](finalize-ignores-departed-nodes.md). A witness of version 5 crashed, the stores were upgraded, and `upgrade finalize` succeeded. It is open.
+**Found by** an independent model-run test of [the earlier fix](finalize-ignores-departed-nodes.md). A witness of version 5 crashed, the stores were upgraded, and `upgrade finalize` succeeded.
 
-**Cause.** The list of crashes is soft state. The committed record of a departed witness does not say whether an operator has removed it, and a cache has no record.
+**Cause.** The list of crashes was soft state. The committed record of a departed witness does not say whether an operator has removed it, and a cache has no record.
+A cache was also forgotten if the controller changed between its unlisting after 3 s and its dead timeout.
 
-**Why it is open.** A further field would not help this upgrade, because a controller of version 5 records the crash. Taking every departed witness for a crashed one would list those that were removed as down after each change of the controller.
-No data is at risk: the node has left the cell, and the cluster refuses its old binary.
+**Fix.** The membership record has the list, and a cache enters it when it is unlisted. The record also has the version at which the list was written. An earlier release keeps both fields and raises only the record's own
+version, so a controller knows when such a release has written since. It then counts every departed witness that was not drained, and every cache whose registration has expired, as crashed.
+The fields need no gate, because the earlier releases ignore them and this one is right without them.
 
-**Test.** `TestKnownBugNewControllerListsACrashedWitnessAsRemoved`.
+**A wrong guess** was that a field cannot help an upgrade whose old controller has recorded the crash. It can, because the guess is made once, and `zephyr remove` corrects it for good.
+
+**Cost.** After an upgrade, witnesses and caches that were removed under the old release are `DOWN` for ten dead timeouts, and hold up the finalization until then or until they are removed again.
+A cache that falls silent for 3 s, and its return, each cost one commit.
+
+**Tests.** `TestNewControllerKnowsWhichNodesHaveCrashed` and `TestDeparturesInARecordOfAnEarlierReleaseCountAsCrashes`.

@@ -17,7 +17,7 @@ Independent model-run tests saw these once, or found them by reading. This entry
 | On a busy machine, the abort of an upload with 10,000 parts took 27 s. | No bug, only slow: the upload ends with the first write, and its parts are then deleted one by one. The collector finishes that after a crash. |
 | A comma inside a quoted ETag split it, so its middle could match. | Fixed, and shown by `TestConditionsMatchEachETagOfAList`. |
 | 1,100 stalled PUTs gave a GET `SlowDown`. | No bug: a gateway serves 1,024 requests at once, which its README now says. The PUTs need the only account's signature, and beside 1,000 the GET succeeded. When their peer went silent, TCP keep-alive ended them after 144 s, and no blob remained. A peer that stays connected keeps its requests, because the gateway has no idle timeout for a body, unlike S3. |
-| `ListRanges` showed healthy ranges as `unavailable` or `unreported` during splits and merges, in 8 of 240 calls. | [Still open](listing-during-split.md). The stores report a split one by one, and the controller [claims no health without a report](status-calls-dead-range-healthy.md). The alert waits a minute, and [a partial backup](partial-backup-skips-splitting-range.md) 10 s. |
+| `ListRanges` showed healthy ranges as `unavailable` or `unreported` during splits and merges, in 8 of 240 calls. | [Fixed later](listing-during-split.md). The stores report a split one by one, and the controller [claims no health without a report](status-calls-dead-range-healthy.md). The alert waits a minute, and [a partial backup](partial-backup-skips-splitting-range.md) 10 s. |
 | `verify` sometimes exits with 1 while ranges merge or move. | No bug, by reading: it [names the ranges that three rounds could not verify](verify-skips-changed-ranges.md), and calls none inconsistent. |
 | The help of `remove` said that it works without a controller. | Reworded like the manual: that holds for a store, and [a witness needs one](../control-leads-without-a-bug.md). |
 

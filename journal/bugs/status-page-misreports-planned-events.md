@@ -11,9 +11,10 @@
 | A long hot key was cut inside a character, and looked whole. | The cache cut it at 255 bytes. | It ends with an ellipsis after a whole character. |
 | The parts of a path in Arabic were swapped. | A slash takes the direction of its neighbours. | Each part is a `bdi` element. This was not checked in a browser. |
 
-**Still open.** A cache that has had no admin call lists only the system range's stores and the caches of another cell, by address, if those stores are all down.
-The directory has nothing else of a cell, and a cache answers no other node's question about its members. `TestKnownBugFirstStatusOfAnotherCellWithoutAControllerLacksNodes` shows it.
-Also unchanged, because both are estimates: a stopped bucket stays the busiest for 12 s, and a tiny range has the size "1 B".
+**Fixed later.** A cache that had had no admin call listed only the system range's stores and the caches of another cell, by address, if those stores were all down.
+The directory has nothing else of a cell. From cluster version 6 on, the status asks that cell's caches for the members that they know. `TestFirstStatusOfAnotherCellWithoutAControllerListsAllNodes` shows it.
+
+Unchanged, because both are estimates: a stopped bucket stays the busiest for 12 s, and a tiny range has the size "1 B".
 
 **Cost.** One atomic addition and one map lookup per refusal.
 

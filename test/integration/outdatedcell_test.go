@@ -1,7 +1,9 @@
 package integration
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -71,7 +73,14 @@ func TestReplacedCellOfVersion5ServesNothingAfterTheFinalization(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithOutdatedCell(t, clusterversion.V5)
 	c.bootOutdatedCell()
-	waitUntilLogged(t, c.GetLogPath(c.listStoreNames(2)[0]), "cell 2 was declared lost")
+	waitUntil(t, "the controller refuses a node", func() error {
+		for _, node := range c.Nodes() {
+			if content, _ := os.ReadFile(c.GetLogPath(node.Name)); node.Cell == 2 && strings.Contains(string(content), "cell 2 was declared lost") {
+				return nil
+			}
+		}
+		return errors.New("no node of cell 2 has logged the replacement")
+	})
 	c.requireOutdatedCellServesNothing()
 }
 

@@ -33,6 +33,8 @@ type cacheNode struct {
 	hasSentHeartbeat bool
 	// isStopPending is Heartbeat.is_stop_pending.
 	isStopPending bool
+	// isCrashRecorded means that the departure log has got the cache since its last heartbeat.
+	isCrashRecorded bool
 	// exclusion follows the blame for a failing connection to a store.
 	exclusion health.Exclusion
 	health    *wire.HealthReport
@@ -71,6 +73,9 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
 		cache.health, cache.hasSentHeartbeat, cache.isStopPending = heartbeat.Health, true, heartbeat.GetIsStopPending()
 		delete(s.searches, heartbeat.Node.Address)
+		if cache.isCrashRecorded = false; s.cell.departures.forgetCrash(cache.node) {
+			s.cell.members.save()
+		}
 		s.cell.feed.subscribe(r.conn)
 		s.publishCell()
 	}
@@ -83,6 +88,7 @@ func (s *cacheSet) tick() {
 	if slices.ContainsFunc(s.caches, func(cache *cacheNode) bool { return startedAt-cache.lastSeenAt >= timeout }) {
 		c.term.Range.ConfirmLeadership(func() {
 			s.confirmedAt = startedAt
+			s.recordCrashes()
 			s.removeDeadCaches()
 			s.publishCell()
 		})
@@ -91,14 +97,23 @@ func (s *cacheSet) tick() {
 	s.publishCell()
 }
 
+// recordCrashes precedes the unlisting of a silent cache, after which the next controller would not know it.
+func (s *cacheSet) recordCrashes() {
+	timeout := min(s.cell.config.SuspectTimeout, s.cell.config.DeadTimeout)
+	for _, cache := range s.caches {
+		if !cache.isCrashRecorded && s.confirmedAt-cache.lastSeenAt >= timeout && cache.report.GetIsServing() && !s.isDraining(cache) {
+			if cache.isCrashRecorded = true; s.cell.departures.recordCrash(cache.node) {
+				s.cell.members.save()
+			}
+		}
+	}
+}
+
 func (s *cacheSet) removeDeadCaches() {
 	s.caches = slices.DeleteFunc(s.caches, func(cache *cacheNode) bool {
 		isDead := s.confirmedAt-cache.lastSeenAt >= s.cell.config.DeadTimeout
 		if isDead {
 			s.cell.events.add("retire", 0, "cache %s is silent", getNodeName(cache.node))
-			if cache.report.GetIsServing() && !s.isDraining(cache) {
-				s.cell.departures.recordCrash(cache.node)
-			}
 		}
 		return isDead
 	})

@@ -70,9 +70,9 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.cleaner = &cleaner{cell: c, isQueued: map[uint64]bool{}}
 	c.members = newMembership(c, state.membership)
 	c.liveness = &livenessTracker{cell: c, members: c.members}
-	c.departures = &departureLog{cell: c, members: c.members}
 	c.holders = &holderAssigner{cell: c, members: c.members}
 	c.drains = newDrainOrders(c.members)
+	c.departures = newDepartureLog(c.members)
 	c.revoker = &revoker{cell: c, members: c.members, exclusions: map[string]*delay{}}
 	c.revoker.start(state.membership == nil)
 	c.caches = newCacheSet(c)
@@ -100,6 +100,7 @@ func (c *cellController) tick() {
 	c.revoker.tick()
 	c.liveness.tick()
 	c.caches.tick()
+	c.departures.tick()
 	c.checkReports()
 	if c.hasAllReports {
 		c.pins.tick()
@@ -170,9 +171,9 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 	case *wire.Control_OfferRange:
 		c.scheduler.handleOffer(r, body.OfferRange)
 	case *wire.Control_GetStatus:
-		c.scheduler.runAfterAssessment(func() { handleGetStatus(c, r) })
+		handleGetStatus(c, r, c.loop.Now())
 	case *wire.Control_ListRanges:
-		handleListRanges(c, r, body.ListRanges)
+		handleListRanges(c, r, body.ListRanges, c.loop.Now())
 	case *wire.Control_ListRangeSpans:
 		c.ranges.handleListSpans(r, body.ListRangeSpans)
 	case *wire.Control_Split:

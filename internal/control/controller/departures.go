@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +22,52 @@ type crash struct {
 type departureLog struct {
 	cell    *cellController
 	members *membership
-	// crashes is soft state, oldest first.
+	// crashes is oldest first. membership.save commits its nodes, and each term lists them for the full time.
 	crashes []crash
+}
+
+func newDepartureLog(m *membership) *departureLog {
+	l, record := &departureLog{cell: m.cell, members: m}, m.record
+	if record.CrashedNodesVersion == record.Version {
+		for _, n := range record.CrashedNodes {
+			l.recordCrash(n)
+		}
+		return l
+	}
+	// An earlier release has written the record, and has not said which of these nodes an operator has removed.
+	for _, address := range record.LostCacheAddresses {
+		if !m.cell.drains.findDrainOrder(address).GetIsDraining() {
+			l.recordCrash(&wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Address: address})
+		}
+	}
+	for _, departed := range record.DepartedMembers {
+		if departed.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && !departed.IsDraining && !l.hasSuccessor(departed.Node) {
+			l.recordCrash(departed.Node)
+		}
+	}
+	return l
+}
+
+func (l *departureLog) hasSuccessor(departed *wire.Node) bool {
+	return slices.ContainsFunc(l.members.nodes, func(n *node) bool { return isSameNode(n.Node, departed) })
+}
+
+func (l *departureLog) listCrashedNodes() (nodes []*wire.Node) {
+	for _, crashed := range l.crashes {
+		nodes = append(nodes, crashed.node)
+	}
+	return nodes
+}
+
+// tick forgets the crashes that are older than the time for which a dead store keeps its ID.
+func (l *departureLog) tick() {
+	isExpired := func(crashed crash) bool {
+		return l.cell.uptime-crashed.leftAt >= retireTimeoutFactor*l.cell.config.DeadTimeout
+	}
+	if slices.ContainsFunc(l.crashes, isExpired) {
+		l.crashes = slices.DeleteFunc(l.crashes, isExpired)
+		l.members.save()
+	}
 }
 
 // recordDeparture changes the record, which the caller must save. While keys lack a route it forgets no store, for hasEarlierStore.
@@ -48,17 +93,17 @@ func (l *departureLog) hasEarlierStore(address string) bool {
 	})
 }
 
-func (l *departureLog) recordCrash(n *wire.Node) {
-	l.forgetCrash(n)
+// recordCrash and forgetCrash report whether the list of crashed nodes has changed, which the caller must then save.
+func (l *departureLog) recordCrash(n *wire.Node) (isChanged bool) {
+	wasListed := l.forgetCrash(n)
 	l.crashes = append(l.crashes[max(0, len(l.crashes)+1-maxDepartureCount):], crash{n, l.cell.uptime})
+	return !wasListed
 }
 
-func (l *departureLog) isRecent(crashed crash) bool {
-	return l.cell.uptime-crashed.leftAt < retireTimeoutFactor*l.cell.config.DeadTimeout
-}
-
-func (l *departureLog) forgetCrash(n *wire.Node) {
+func (l *departureLog) forgetCrash(n *wire.Node) (isChanged bool) {
+	oldCount := len(l.crashes)
 	l.crashes = slices.DeleteFunc(l.crashes, func(old crash) bool { return isSameNode(old.node, n) })
+	return len(l.crashes) < oldCount
 }
 
 // isSameNode reports whether one of a and b counts as the successor of the other.
@@ -77,10 +122,10 @@ func (l *departureLog) listDepartedNodes(present []*zephyrv1.NodeStatus) (depart
 			status.State, departed = state, append(departed, status)
 		}
 	}
-	for _, crashed := range l.crashes {
-		if l.isRecent(crashed) {
-			addNode(crashed.node, placement.Dead.String())
-		}
+	crashed := l.listCrashedNodes()
+	slices.SortStableFunc(crashed, func(a, b *wire.Node) int { return cmp.Compare(a.Role, b.Role) })
+	for _, n := range crashed {
+		addNode(n, placement.Dead.String())
 	}
 	for _, record := range l.members.record.DepartedMembers {
 		if record.IsDraining && !l.cell.ranges.isNeeded(record.Id) && !l.cell.isAddressNeeded(record.Node.Address) {
@@ -100,14 +145,13 @@ func (l *departureLog) summarizeWithDeparted() (stores, witnesses []placement.No
 		return placement.Node{Machine: n.Machine, Zone: n.Zone, IsDeparted: true}
 	}
 	for _, crashed := range l.crashes {
-		if crashed.node.Role == wire.NodeRole_NODE_ROLE_STORE && l.isRecent(crashed) {
+		if crashed.node.Role == wire.NodeRole_NODE_ROLE_STORE {
 			stores = append(stores, describe(crashed.node))
 		}
 	}
 	for _, record := range l.members.record.DepartedMembers {
-		hasSuccessor := slices.ContainsFunc(l.members.nodes, func(n *node) bool { return isSameNode(n.Node, record.Node) })
 		hasStoreInZone := slices.ContainsFunc(stores, func(store placement.Node) bool { return store.Zone == record.Node.Zone })
-		if record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && !record.IsDraining && !hasSuccessor && hasStoreInZone {
+		if record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && !record.IsDraining && !l.hasSuccessor(record.Node) && hasStoreInZone {
 			witnesses = append(witnesses, describe(record.Node))
 		}
 	}

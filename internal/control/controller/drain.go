@@ -276,7 +276,12 @@ func (t cacheTarget) checkChange(isDraining bool) error {
 }
 
 // setDraining does nothing, because the order is a cache's only mark.
-func (t cacheTarget) setDraining(bool) {}
+func (t cacheTarget) setDraining(isDraining bool) {
+	if isDraining {
+		t.cache.isCrashRecorded = false
+		t.cell.departures.forgetCrash(t.cache.node)
+	}
+}
 
 func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
 	return &zephyrv1.DrainResponse{IsFinished: true}
@@ -284,8 +289,8 @@ func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
 
 // handleRetireNode ends the ID of a node that an operator has declared lost.
 func handleRetireNode(c *cellController, r request, order *wire.RetireNode) {
-	if address := order.GetDepartedAddress(); address != "" {
-		c.departures.forgetCrash(&wire.Node{Address: address})
+	if address := order.GetDepartedAddress(); address != "" && c.departures.forgetCrash(&wire.Node{Address: address}) {
+		c.members.save()
 	}
 	if n := c.members.find(order.GetNodeId()); n != nil {
 		if !n.IsRevoking && c.liveness.isSendingHeartbeats(n) {

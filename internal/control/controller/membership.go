@@ -54,6 +54,7 @@ func newFounderNode(cell uint32, address string) *wire.Node {
 func (m *membership) save(extraRecords ...systemrange.Record) {
 	m.record.Version++
 	m.record.Members, m.record.Registrations = nil, m.registry.getRecords()
+	m.record.CrashedNodes, m.record.CrashedNodesVersion = m.cell.departures.listCrashedNodes(), m.record.Version
 	for _, n := range m.nodes {
 		m.record.Members = append(m.record.Members, n.MemberRecord)
 	}

@@ -22,6 +22,8 @@ type rangeTable struct {
 	// summaries has one element per record, kept current, so that a plan starts from a plain copy.
 	summaries []*placement.Range
 	backlogs  backlogTable
+	// boundsChangedAt is when a range last appeared or changed its bounds.
+	boundsChangedAt time.Duration
 }
 
 type rangeRecord struct {
@@ -193,6 +195,7 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 }
 
 func (t *rangeTable) delayBalancing(record *rangeRecord) {
+	t.boundsChangedAt = t.cell.loop.Now()
 	record.settledAt = t.cell.loop.Now() + partSettlePeriod
 	t.cell.loop.After(partSettlePeriod, t.cell.scheduler.requestPlan)
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -14,9 +15,33 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
-const rangesPerPage = 1000
+const (
+	rangesPerPage = 1000
+	// The stores of a range report its split or merge one by one, within reportSpread unless one of them fails.
+	// A query that finds a fault in that time is repeated every reportPollInterval.
+	reportSpread, reportPollInterval = 500 * time.Millisecond, 10 * time.Millisecond
+)
 
-func handleGetStatus(c *cellController, r request) {
+// awaitReports schedules retry and returns true if a range that looks unavailable may only lack the reports of a
+// change. It takes at most half of the time of r, which has arrived at receivedAt.
+func awaitReports(c *cellController, r request, receivedAt time.Duration, retry func()) bool {
+	isWaiting := c.loop.Now() < min(c.ranges.boundsChangedAt+reportSpread, (receivedAt+r.deadline)/2)
+	if isWaiting {
+		c.loop.After(reportPollInterval, retry)
+	}
+	return isWaiting
+}
+
+func handleGetStatus(c *cellController, r request, receivedAt time.Duration) {
+	c.scheduler.runAfterAssessment(func() {
+		isAvailable := c.scheduler.assessment.UnavailableCount+c.scheduler.assessment.LeaderlessCount == 0 && len(c.coverage.missing) == 0
+		if isAvailable || !awaitReports(c, r, receivedAt, func() { handleGetStatus(c, r, receivedAt) }) {
+			replyWithStatus(c, r)
+		}
+	})
+}
+
+func replyWithStatus(c *cellController, r request) {
 	status := newCellStatus(c.term.Cell, c.scheduler.assessment)
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
 	status.IsDraining, status.DepartedNodes = !c.isInService(), c.departures.listDepartedNodes(status.Nodes)
@@ -124,22 +149,26 @@ func newNodeStatus(n *wire.Node, state placement.State, isDrained bool) *zephyrv
 	return status
 }
 
-func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
+func handleListRanges(c *cellController, r request, query *wire.ListRanges, receivedAt time.Duration) {
 	routes, nextKey := selectRoutes(c.ranges.routes, query)
 	response := &wire.ListRangesResponse{NextKey: nextKey}
 	if index := slices.IndexFunc(c.members.nodes, func(n *node) bool { return n.isStore() && !n.isWorking() }); index >= 0 {
 		response.DownStore = c.members.nodes[index].getName()
 	}
 	topology := placement.NewTopology(c.departures.summarizeWithDeparted())
+	isAvailable := len(c.coverage.missing) == 0
 	for _, route := range routes {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {
 			status := newRangeStatus(route, c.ranges.getSummary(record), c.getReplicaCount(), topology, c.members.find)
 			status.Cell, status.BusyBuckets = c.term.Cell, record.busyBuckets
 			response.Ranges = append(response.Ranges, status)
+			isAvailable = isAvailable && status.Leader != ""
 		}
 	}
-	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListRanges{ListRanges: response}})
+	if isAvailable || !awaitReports(c, r, receivedAt, func() { handleListRanges(c, r, query, receivedAt) }) {
+		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListRanges{ListRanges: response}})
+	}
 }
 
 func selectRoutes(table *routing.Table, query *wire.ListRanges) (routes []*wire.Route, nextKey []byte) {

@@ -53,6 +53,15 @@ func (s *StatusCollector) AddHint(hint *wire.Node) {
 	}
 }
 
+// AddMembers adds the nodes that a cache of the cell has listed. list may be nil.
+func (s *StatusCollector) AddMembers(list *wire.MemberList) {
+	for _, n := range list.GetNodes() {
+		if n.Cell == s.cell {
+			s.AddHint(n)
+		}
+	}
+}
+
 // AddCell adds the directory's record of any cell.
 func (s *StatusCollector) AddCell(record *wire.Cell) {
 	if s.directory.UpdateCells(record); record.Id != s.cell {

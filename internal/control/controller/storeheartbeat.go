@@ -43,8 +43,8 @@ func (c *cellController) handleStoreHeartbeat(r request, n *node, report *wire.S
 	response.LacksRepairSpace = c.scheduler.isAssessmentComplete() && c.scheduler.assessment.Nodes[n.Id].LacksRepairSpace
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.
-		c.members.retire(n, "its data is damaged")
 		c.departures.recordCrash(n.Node)
+		c.members.retire(n, "its data is damaged")
 		response.MayRebuild = true
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 || report.AwaitedRestoreVersion > 0 {

@@ -22,7 +22,7 @@ import (
 //	0x00 version of the binary(2)
 //
 // and its header has the cluster version, which makes a node of an earlier release give up with a clear error.
-// A dialer that receives such a trailer starts its stream with a version frame.
+// A dialer that receives such a trailer starts its stream with a version frame. See defersVersionCheck for an exception.
 const (
 	preambleMagic       = "ZPHR"
 	preambleHeaderBytes = len(preambleMagic) + 2 + 1

@@ -51,16 +51,22 @@ func TestFiveReplicasAreRefusedIfOneMachineWouldHaveTheMajority(t *testing.T) {
 	})
 }
 
-// See journal/bugs/status-page-misreports-planned-events.md.
-func TestKnownBugFirstStatusOfAnotherCellWithoutAControllerLacksNodes(t *testing.T) {
+func TestFirstStatusOfAnotherCellWithoutAControllerListsAllNodes(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := simulation.NewCluster(1, simulation.Options{CellCount: 2, StoreCount: 4, CacheCount: 1})
 		t.Cleanup(cluster.Close)
-		service := startServiceOf(t, cluster, func(cluster *simulation.Cluster) { killNodes(cluster, "store-2a", "store-2b", "store-2c") })
-		var addresses []string
+		service := startServiceOf(t, cluster, func(cluster *simulation.Cluster) {
+			cluster.RunFor(3 * time.Second)
+			killNodes(cluster, "store-2a", "store-2b", "store-2c")
+		})
+		isUpByName := map[string]bool{}
 		for _, n := range getStatuses(t, service)[1].Nodes {
-			addresses = append(addresses, n.Address)
+			isUpByName[n.Name] = n.IsUp
+			require.NotNil(t, n.Release, "only the address of %s is known", n.Name)
 		}
-		require.Equal(t, []string{"store-2a", "store-2b", "store-2c", "cache-2a"}, addresses, "store-2d and the witnesses run, and are not listed")
+		require.Equal(t, map[string]bool{
+			"store-2a": false, "store-2b": false, "store-2c": false, "store-2d": true,
+			"witness-2a": true, "witness-2b": true, "witness-2c": true, "cache-2a": true,
+		}, isUpByName)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 )
 
@@ -52,9 +53,15 @@ func isStore(n *wire.Node) bool { return n.Role == wire.NodeRole_NODE_ROLE_STORE
 // probeNode asks one node, and returns the function that adds its answer to collector.
 func (s *service) probeNode(ctx context.Context, collector *controller.StatusCollector, role wire.NodeRole, address string) (addAnswer func()) {
 	if role != wire.NodeRole_NODE_ROLE_STORE {
-		_, err := s.callNode(ctx, address, &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, getProbeTimeout(ctx))
+		request := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}
+		// The stores that know the other nodes of the cell may all be down.
+		if role == wire.NodeRole_NODE_ROLE_CACHE && s.requireClusterVersion(clusterversion.V6, "list_members") == nil {
+			request.Body = &wire.Message_Control{Control: &wire.Control{Body: &wire.Control_ListMembers{ListMembers: &wire.ListMembers{}}}}
+		}
+		reply, err := s.callNode(ctx, address, request, getProbeTimeout(ctx))
 		return func() {
 			if err == nil {
+				collector.AddMembers(reply.GetControlResponse().GetListMembers())
 				collector.AddAnswer(address)
 			}
 		}

@@ -82,8 +82,8 @@ func (s *service) getUpgradeStatus(ctx context.Context, cells []*zephyrv1.CellSt
 			status.ClusterVersion = max(status.ClusterVersion, node.Release.GetClusterVersion())
 		}
 	}
-	// A lost cell may have an old binary, which cannot learn of its replacement from a finalized cluster. Only
-	// version 4 has no restore of a cell, and so no other way out.
+	// A lost cell may have an old binary. If it returned before its replacement, it would serve, and no node of a finalized
+	// cluster would notice. Only version 4 has no restore of a cell, and so no other way out.
 	for _, cell := range cells {
 		if version := clusterversion.Version(status.ClusterVersion); version > clusterversion.V4 && version < clusterversion.Latest && !slices.Contains(remainingCells, cell) {
 			status.Obstacles = append(status.Obstacles, fmt.Sprintf(`cell %d is lost: first run "zephyr restore --cell %[1]d", and erase its disks`, cell.Cell))

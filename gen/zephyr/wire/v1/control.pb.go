@@ -228,6 +228,7 @@ type Control struct {
 	//	*Control_ListRangeSpans
 	//	*Control_ChangeLimit
 	//	*Control_ReplaceCell
+	//	*Control_ListMembers
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -518,6 +519,15 @@ func (x *Control) GetReplaceCell() *ReplaceCell {
 	return nil
 }
 
+func (x *Control) GetListMembers() *ListMembers {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ListMembers); ok {
+			return x.ListMembers
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -636,6 +646,11 @@ type Control_ReplaceCell struct {
 	ReplaceCell *ReplaceCell `protobuf:"bytes,180,opt,name=replace_cell,json=replaceCell,proto3,oneof"`
 }
 
+type Control_ListMembers struct {
+	// From version 6 on. A cache answers it for its own cell, and no controller does.
+	ListMembers *ListMembers `protobuf:"bytes,240,opt,name=list_members,json=listMembers,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -687,6 +702,8 @@ func (*Control_ListRangeSpans) isControl_Body() {}
 func (*Control_ChangeLimit) isControl_Body() {}
 
 func (*Control_ReplaceCell) isControl_Body() {}
+
+func (*Control_ListMembers) isControl_Body() {}
 
 // ReplaceCell makes the root give the keys of a lost cell to target_cell. A cell's controller changes nothing, and
 // answers once it has no objection. Both are idempotent.
@@ -961,6 +978,7 @@ type ControlResponse struct {
 	//	*ControlResponse_Maintenance
 	//	*ControlResponse_ListRangeSpans
 	//	*ControlResponse_ReplaceCell
+	//	*ControlResponse_ListMembers
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1165,6 +1183,15 @@ func (x *ControlResponse) GetReplaceCell() *ReplaceCellResponse {
 	return nil
 }
 
+func (x *ControlResponse) GetListMembers() *MemberList {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ListMembers); ok {
+			return x.ListMembers
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -1242,6 +1269,10 @@ type ControlResponse_ReplaceCell struct {
 	ReplaceCell *ReplaceCellResponse `protobuf:"bytes,180,opt,name=replace_cell,json=replaceCell,proto3,oneof"`
 }
 
+type ControlResponse_ListMembers struct {
+	ListMembers *MemberList `protobuf:"bytes,240,opt,name=list_members,json=listMembers,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -1278,6 +1309,89 @@ func (*ControlResponse_ListRangeSpans) isControlResponse_Body() {}
 
 func (*ControlResponse_ReplaceCell) isControlResponse_Body() {}
 
+func (*ControlResponse_ListMembers) isControlResponse_Body() {}
+
+type ListMembers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMembers) Reset() {
+	*x = ListMembers{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMembers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMembers) ProtoMessage() {}
+
+func (x *ListMembers) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMembers.ProtoReflect.Descriptor instead.
+func (*ListMembers) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
+}
+
+// MemberList has a cache, and the stores and witnesses that its controller has last named.
+type MemberList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberList) Reset() {
+	*x = MemberList{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberList) ProtoMessage() {}
+
+func (x *MemberList) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
+func (*MemberList) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MemberList) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Node is what an operator configures about a node.
 type Node struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1298,7 +1412,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1424,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1437,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetRole() NodeRole {
@@ -1403,7 +1517,7 @@ type PortBinding struct {
 
 func (x *PortBinding) Reset() {
 	*x = PortBinding{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1529,7 @@ func (x *PortBinding) String() string {
 func (*PortBinding) ProtoMessage() {}
 
 func (x *PortBinding) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1542,7 @@ func (x *PortBinding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortBinding.ProtoReflect.Descriptor instead.
 func (*PortBinding) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PortBinding) GetPortId() []byte {
@@ -1487,7 +1601,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1613,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1626,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -1680,7 +1794,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1806,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1819,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1815,7 +1929,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1941,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1954,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 type HeartbeatResponse struct {
@@ -1908,7 +2022,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2034,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2047,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -2163,7 +2277,7 @@ type ListRecoveries struct {
 
 func (x *ListRecoveries) Reset() {
 	*x = ListRecoveries{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2289,7 @@ func (x *ListRecoveries) String() string {
 func (*ListRecoveries) ProtoMessage() {}
 
 func (x *ListRecoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2302,7 @@ func (x *ListRecoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecoveries.ProtoReflect.Descriptor instead.
 func (*ListRecoveries) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRecoveries) GetStoreId() uint32 {
@@ -2209,7 +2323,7 @@ type RecoveryList struct {
 
 func (x *RecoveryList) Reset() {
 	*x = RecoveryList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2335,7 @@ func (x *RecoveryList) String() string {
 func (*RecoveryList) ProtoMessage() {}
 
 func (x *RecoveryList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2348,7 @@ func (x *RecoveryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryList.ProtoReflect.Descriptor instead.
 func (*RecoveryList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryList) GetSpans() []*Span {
@@ -2258,7 +2372,7 @@ type RegistrationList struct {
 
 func (x *RegistrationList) Reset() {
 	*x = RegistrationList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2384,7 @@ func (x *RegistrationList) String() string {
 func (*RegistrationList) ProtoMessage() {}
 
 func (x *RegistrationList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2397,7 @@ func (x *RegistrationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationList.ProtoReflect.Descriptor instead.
 func (*RegistrationList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegistrationList) GetLastIssuedId() uint64 {
@@ -2378,7 +2492,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2504,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2517,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreReport) GetIsFirst() bool {
@@ -2659,7 +2773,7 @@ type HealthReport struct {
 
 func (x *HealthReport) Reset() {
 	*x = HealthReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2785,7 @@ func (x *HealthReport) String() string {
 func (*HealthReport) ProtoMessage() {}
 
 func (x *HealthReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2798,7 @@ func (x *HealthReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthReport.ProtoReflect.Descriptor instead.
 func (*HealthReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HealthReport) GetLinks() []*LinkHealth {
@@ -2718,7 +2832,7 @@ type LinkHealth struct {
 
 func (x *LinkHealth) Reset() {
 	*x = LinkHealth{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2844,7 @@ func (x *LinkHealth) String() string {
 func (*LinkHealth) ProtoMessage() {}
 
 func (x *LinkHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2857,7 @@ func (x *LinkHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
 func (*LinkHealth) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LinkHealth) GetStoreId() uint32 {
@@ -2781,7 +2895,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2907,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2920,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -2880,7 +2994,7 @@ type ChangeBacklog struct {
 
 func (x *ChangeBacklog) Reset() {
 	*x = ChangeBacklog{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3006,7 @@ func (x *ChangeBacklog) String() string {
 func (*ChangeBacklog) ProtoMessage() {}
 
 func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3019,7 @@ func (x *ChangeBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBacklog.ProtoReflect.Descriptor instead.
 func (*ChangeBacklog) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeBacklog) GetSizeBytes() uint64 {
@@ -2941,7 +3055,7 @@ type ListRangeSpans struct {
 
 func (x *ListRangeSpans) Reset() {
 	*x = ListRangeSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3067,7 @@ func (x *ListRangeSpans) String() string {
 func (*ListRangeSpans) ProtoMessage() {}
 
 func (x *ListRangeSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3080,7 @@ func (x *ListRangeSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangeSpans.ProtoReflect.Descriptor instead.
 func (*ListRangeSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRangeSpans) GetSpan() *v1.KeySpan {
@@ -2995,7 +3109,7 @@ type RangeSpanList struct {
 
 func (x *RangeSpanList) Reset() {
 	*x = RangeSpanList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3121,7 @@ func (x *RangeSpanList) String() string {
 func (*RangeSpanList) ProtoMessage() {}
 
 func (x *RangeSpanList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3134,7 @@ func (x *RangeSpanList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpanList.ProtoReflect.Descriptor instead.
 func (*RangeSpanList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeSpanList) GetRanges() []*RangeSpan {
@@ -3048,7 +3162,7 @@ type RangeSpan struct {
 
 func (x *RangeSpan) Reset() {
 	*x = RangeSpan{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3174,7 @@ func (x *RangeSpan) String() string {
 func (*RangeSpan) ProtoMessage() {}
 
 func (x *RangeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3187,7 @@ func (x *RangeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeSpan.ProtoReflect.Descriptor instead.
 func (*RangeSpan) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeSpan) GetStartKey() []byte {
@@ -3121,7 +3235,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3247,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3260,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -3255,7 +3369,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3381,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3394,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -3324,7 +3438,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3336,7 +3450,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3349,7 +3463,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -3415,7 +3529,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3541,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3554,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -3477,7 +3591,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3603,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3616,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -3540,7 +3654,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3666,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3679,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -3595,7 +3709,7 @@ type DeclareCellLost struct {
 
 func (x *DeclareCellLost) Reset() {
 	*x = DeclareCellLost{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3721,7 @@ func (x *DeclareCellLost) String() string {
 func (*DeclareCellLost) ProtoMessage() {}
 
 func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3734,7 @@ func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareCellLost.ProtoReflect.Descriptor instead.
 func (*DeclareCellLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeclareCellLost) GetCell() uint32 {
@@ -3653,7 +3767,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3779,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3792,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -3719,7 +3833,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3845,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3858,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -3785,7 +3899,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3911,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3924,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -3919,7 +4033,7 @@ type DirectoryUpload struct {
 
 func (x *DirectoryUpload) Reset() {
 	*x = DirectoryUpload{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4045,7 @@ func (x *DirectoryUpload) String() string {
 func (*DirectoryUpload) ProtoMessage() {}
 
 func (x *DirectoryUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4058,7 @@ func (x *DirectoryUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryUpload.ProtoReflect.Descriptor instead.
 func (*DirectoryUpload) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DirectoryUpload) GetEpoch() uint32 {
@@ -4001,7 +4115,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4127,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4140,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -4150,7 +4264,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4276,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[35]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4289,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{35}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -4262,7 +4376,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4388,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[36]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4401,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{36}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -4371,13 +4485,17 @@ type MembershipRecord struct {
 	RestoreVersion uint64 `protobuf:"varint,57,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
 	// The record is from a rebuild, and the leases of the earlier epoch may still be running.
 	HasLeasesOfEarlierEpoch bool `protobuf:"varint,210,opt,name=has_leases_of_earlier_epoch,json=hasLeasesOfEarlierEpoch,proto3" json:"has_leases_of_earlier_epoch,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The nodes that have lately fallen silent without a drain, a removal or a clean stop, oldest first. Earlier releases
+	// do not update the list, so it is complete only if crashed_nodes_version equals version.
+	CrashedNodes        []*Node `protobuf:"bytes,240,rep,name=crashed_nodes,json=crashedNodes,proto3" json:"crashed_nodes,omitempty"`
+	CrashedNodesVersion uint64  `protobuf:"varint,241,opt,name=crashed_nodes_version,json=crashedNodesVersion,proto3" json:"crashed_nodes_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4507,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[37]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4520,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{37}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -4531,6 +4649,20 @@ func (x *MembershipRecord) GetHasLeasesOfEarlierEpoch() bool {
 	return false
 }
 
+func (x *MembershipRecord) GetCrashedNodes() []*Node {
+	if x != nil {
+		return x.CrashedNodes
+	}
+	return nil
+}
+
+func (x *MembershipRecord) GetCrashedNodesVersion() uint64 {
+	if x != nil {
+		return x.CrashedNodesVersion
+	}
+	return 0
+}
+
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
 // has given up cannot commit.
 type RecoveryFence struct {
@@ -4548,7 +4680,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4692,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[38]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4705,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{38}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -4625,7 +4757,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +4769,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[39]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +4782,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{39}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -4705,7 +4837,7 @@ type MaintenanceRecord struct {
 
 func (x *MaintenanceRecord) Reset() {
 	*x = MaintenanceRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4849,7 @@ func (x *MaintenanceRecord) String() string {
 func (*MaintenanceRecord) ProtoMessage() {}
 
 func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[40]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4862,7 @@ func (x *MaintenanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceRecord.ProtoReflect.Descriptor instead.
 func (*MaintenanceRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{40}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MaintenanceRecord) GetWindows() []*MaintenanceWindow {
@@ -4753,7 +4885,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4897,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[41]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4910,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{41}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MaintenanceWindow) GetRequest() *v1.MaintenanceRequest {
@@ -4813,7 +4945,7 @@ type NodeRun struct {
 
 func (x *NodeRun) Reset() {
 	*x = NodeRun{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4825,7 +4957,7 @@ func (x *NodeRun) String() string {
 func (*NodeRun) ProtoMessage() {}
 
 func (x *NodeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[42]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4838,7 +4970,7 @@ func (x *NodeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRun.ProtoReflect.Descriptor instead.
 func (*NodeRun) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{42}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeRun) GetAddress() string {
@@ -4871,7 +5003,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +5015,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[43]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +5028,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{43}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -4945,7 +5077,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4957,7 +5089,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[44]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4970,7 +5102,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{44}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -5033,7 +5165,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[45]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5045,7 +5177,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[45]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5058,7 +5190,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{45}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -5123,7 +5255,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[46]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5135,7 +5267,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[46]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5148,7 +5280,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{46}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -5176,7 +5308,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xf2\r\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/limits.proto\x1a\x1bzephyr/v1/maintenance.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x18zephyr/v1/settings.proto\x1a\x17zephyr/v1/upgrade.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1czephyr/wire/v1/rebuild.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1dzephyr/wire/v1/settings.proto\x1a\x1azephyr/wire/v1/store.proto\"\xb5\x0e\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12B\n" +
 	"\rsystem_epochs\x18\xd3\x01 \x01(\v2\x1c.zephyr.wire.v1.SystemEpochsR\fsystemEpochs\x129\n" +
@@ -5212,7 +5344,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1d.zephyr.v1.MaintenanceRequestH\x00R\vmaintenance\x12J\n" +
 	"\x10list_range_spans\x18x \x01(\v2\x1e.zephyr.wire.v1.ListRangeSpansH\x00R\x0elistRangeSpans\x12C\n" +
 	"\fchange_limit\x18\x8c\x01 \x01(\v2\x1d.zephyr.v1.ChangeLimitRequestH\x00R\vchangeLimit\x12A\n" +
-	"\freplace_cell\x18\xb4\x01 \x01(\v2\x1b.zephyr.wire.v1.ReplaceCellH\x00R\vreplaceCellB\x06\n" +
+	"\freplace_cell\x18\xb4\x01 \x01(\v2\x1b.zephyr.wire.v1.ReplaceCellH\x00R\vreplaceCell\x12A\n" +
+	"\flist_members\x18\xf0\x01 \x01(\v2\x1b.zephyr.wire.v1.ListMembersH\x00R\vlistMembersB\x06\n" +
 	"\x04body\"\xb2\x01\n" +
 	"\vReplaceCell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
@@ -5232,7 +5365,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
 	"\rchecked_cells\x18\x02 \x03(\rR\fcheckedCells\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x9f\t\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xe1\t\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -5257,8 +5390,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bsettings\x18[ \x01(\v2\x18.zephyr.wire.v1.SettingsH\x00R\bsettings\x12C\n" +
 	"\vmaintenance\x18\xd2\x01 \x01(\v2\x1e.zephyr.v1.MaintenanceResponseH\x00R\vmaintenance\x12I\n" +
 	"\x10list_range_spans\x18x \x01(\v2\x1d.zephyr.wire.v1.RangeSpanListH\x00R\x0elistRangeSpans\x12I\n" +
-	"\freplace_cell\x18\xb4\x01 \x01(\v2#.zephyr.wire.v1.ReplaceCellResponseH\x00R\vreplaceCellB\x06\n" +
-	"\x04body\"\xb6\x02\n" +
+	"\freplace_cell\x18\xb4\x01 \x01(\v2#.zephyr.wire.v1.ReplaceCellResponseH\x00R\vreplaceCell\x12@\n" +
+	"\flist_members\x18\xf0\x01 \x01(\v2\x1a.zephyr.wire.v1.MemberListH\x00R\vlistMembersB\x06\n" +
+	"\x04body\"\r\n" +
+	"\vListMembers\"8\n" +
+	"\n" +
+	"MemberList\x12*\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.zephyr.wire.v1.NodeR\x05nodes\"\xb6\x02\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x12\n" +
@@ -5551,7 +5689,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\x12\x1e\n" +
 	"\vis_for_load\x18d \x01(\bR\tisForLoad\x12#\n" +
-	"\ris_withdrawal\x18e \x01(\bR\fisWithdrawal\"\xf1\a\n" +
+	"\ris_withdrawal\x18e \x01(\bR\fisWithdrawal\"\xe2\b\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -5573,7 +5711,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"lost_cells\x187 \x03(\rR\tlostCells\x12C\n" +
 	"\x12foreign_recoveries\x188 \x03(\v2\x14.zephyr.wire.v1.SpanR\x11foreignRecoveries\x12'\n" +
 	"\x0frestore_version\x189 \x01(\x04R\x0erestoreVersion\x12=\n" +
-	"\x1bhas_leases_of_earlier_epoch\x18\xd2\x01 \x01(\bR\x17hasLeasesOfEarlierEpoch\"\x8a\x01\n" +
+	"\x1bhas_leases_of_earlier_epoch\x18\xd2\x01 \x01(\bR\x17hasLeasesOfEarlierEpoch\x12:\n" +
+	"\rcrashed_nodes\x18\xf0\x01 \x03(\v2\x14.zephyr.wire.v1.NodeR\fcrashedNodes\x123\n" +
+	"\x15crashed_nodes_version\x18\xf1\x01 \x01(\x04R\x13crashedNodesVersion\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
@@ -5659,7 +5799,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                   // 0: zephyr.wire.v1.NodeRole
 	(HealthStatus)(0),               // 1: zephyr.wire.v1.HealthStatus
@@ -5670,214 +5810,220 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*FinalizeUpgrade)(nil),         // 6: zephyr.wire.v1.FinalizeUpgrade
 	(*AnnounceRoot)(nil),            // 7: zephyr.wire.v1.AnnounceRoot
 	(*ControlResponse)(nil),         // 8: zephyr.wire.v1.ControlResponse
-	(*Node)(nil),                    // 9: zephyr.wire.v1.Node
-	(*PortBinding)(nil),             // 10: zephyr.wire.v1.PortBinding
-	(*Identity)(nil),                // 11: zephyr.wire.v1.Identity
-	(*Heartbeat)(nil),               // 12: zephyr.wire.v1.Heartbeat
-	(*RosterChange)(nil),            // 13: zephyr.wire.v1.RosterChange
-	(*HeartbeatResponse)(nil),       // 14: zephyr.wire.v1.HeartbeatResponse
-	(*ListRecoveries)(nil),          // 15: zephyr.wire.v1.ListRecoveries
-	(*RecoveryList)(nil),            // 16: zephyr.wire.v1.RecoveryList
-	(*RegistrationList)(nil),        // 17: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),             // 18: zephyr.wire.v1.StoreReport
-	(*HealthReport)(nil),            // 19: zephyr.wire.v1.HealthReport
-	(*LinkHealth)(nil),              // 20: zephyr.wire.v1.LinkHealth
-	(*RangeLoad)(nil),               // 21: zephyr.wire.v1.RangeLoad
-	(*ChangeBacklog)(nil),           // 22: zephyr.wire.v1.ChangeBacklog
-	(*ListRangeSpans)(nil),          // 23: zephyr.wire.v1.ListRangeSpans
-	(*RangeSpanList)(nil),           // 24: zephyr.wire.v1.RangeSpanList
-	(*RangeSpan)(nil),               // 25: zephyr.wire.v1.RangeSpan
-	(*CacheReport)(nil),             // 26: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),               // 27: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),       // 28: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),              // 29: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),      // 30: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),              // 31: zephyr.wire.v1.RetireNode
-	(*DeclareCellLost)(nil),         // 32: zephyr.wire.v1.DeclareCellLost
-	(*LookupRange)(nil),             // 33: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),             // 34: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),              // 35: zephyr.wire.v1.CellReport
-	(*DirectoryUpload)(nil),         // 36: zephyr.wire.v1.DirectoryUpload
-	(*CellReportResponse)(nil),      // 37: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),               // 38: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),              // 39: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),        // 40: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),           // 41: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),          // 42: zephyr.wire.v1.RecoveryRecord
-	(*MaintenanceRecord)(nil),       // 43: zephyr.wire.v1.MaintenanceRecord
-	(*MaintenanceWindow)(nil),       // 44: zephyr.wire.v1.MaintenanceWindow
-	(*NodeRun)(nil),                 // 45: zephyr.wire.v1.NodeRun
-	(*DrainOrder)(nil),              // 46: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),      // 47: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),            // 48: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),         // 49: zephyr.wire.v1.DirectoryRecord
-	(*SystemEpochs)(nil),            // 50: zephyr.wire.v1.SystemEpochs
-	(*v1.GetStatusRequest)(nil),     // 51: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),         // 52: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),         // 53: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),        // 54: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),       // 55: zephyr.v1.RecoverRequest
-	(*Span)(nil),                    // 56: zephyr.wire.v1.Span
-	(*GetSettings)(nil),             // 57: zephyr.wire.v1.GetSettings
-	(*v1.ChangeSettingRequest)(nil), // 58: zephyr.v1.ChangeSettingRequest
-	(*v1.MaintenanceRequest)(nil),   // 59: zephyr.v1.MaintenanceRequest
-	(*v1.ChangeLimitRequest)(nil),   // 60: zephyr.v1.ChangeLimitRequest
-	(*v1.BackupPositions)(nil),      // 61: zephyr.v1.BackupPositions
-	(*v1.GetStatusResponse)(nil),    // 62: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),        // 63: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),        // 64: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),       // 65: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),      // 66: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),             // 67: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                   // 68: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),           // 69: zephyr.wire.v1.RoutingUpdate
-	(*Settings)(nil),                // 70: zephyr.wire.v1.Settings
-	(*v1.MaintenanceResponse)(nil),  // 71: zephyr.v1.MaintenanceResponse
-	(*v1.Release)(nil),              // 72: zephyr.v1.Release
-	(*Bootstrap)(nil),               // 73: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil),    // 74: zephyr.wire.v1.StoreDurablePosition
-	(*EpochFence)(nil),              // 75: zephyr.wire.v1.EpochFence
-	(*Descriptor)(nil),              // 76: zephyr.wire.v1.Descriptor
-	(*Roster)(nil),                  // 77: zephyr.wire.v1.Roster
-	(*Member)(nil),                  // 78: zephyr.wire.v1.Member
-	(*PositionHolders)(nil),         // 79: zephyr.wire.v1.PositionHolders
-	(*LimitUsage)(nil),              // 80: zephyr.wire.v1.LimitUsage
-	(*v1.KeySpan)(nil),              // 81: zephyr.v1.KeySpan
-	(*v1.NamedLoad)(nil),            // 82: zephyr.v1.NamedLoad
-	(*Cell)(nil),                    // 83: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),          // 84: zephyr.v1.RangeStatus
-	(CellState)(0),                  // 85: zephyr.wire.v1.CellState
-	(*Recover)(nil),                 // 86: zephyr.wire.v1.Recover
+	(*ListMembers)(nil),             // 9: zephyr.wire.v1.ListMembers
+	(*MemberList)(nil),              // 10: zephyr.wire.v1.MemberList
+	(*Node)(nil),                    // 11: zephyr.wire.v1.Node
+	(*PortBinding)(nil),             // 12: zephyr.wire.v1.PortBinding
+	(*Identity)(nil),                // 13: zephyr.wire.v1.Identity
+	(*Heartbeat)(nil),               // 14: zephyr.wire.v1.Heartbeat
+	(*RosterChange)(nil),            // 15: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),       // 16: zephyr.wire.v1.HeartbeatResponse
+	(*ListRecoveries)(nil),          // 17: zephyr.wire.v1.ListRecoveries
+	(*RecoveryList)(nil),            // 18: zephyr.wire.v1.RecoveryList
+	(*RegistrationList)(nil),        // 19: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),             // 20: zephyr.wire.v1.StoreReport
+	(*HealthReport)(nil),            // 21: zephyr.wire.v1.HealthReport
+	(*LinkHealth)(nil),              // 22: zephyr.wire.v1.LinkHealth
+	(*RangeLoad)(nil),               // 23: zephyr.wire.v1.RangeLoad
+	(*ChangeBacklog)(nil),           // 24: zephyr.wire.v1.ChangeBacklog
+	(*ListRangeSpans)(nil),          // 25: zephyr.wire.v1.ListRangeSpans
+	(*RangeSpanList)(nil),           // 26: zephyr.wire.v1.RangeSpanList
+	(*RangeSpan)(nil),               // 27: zephyr.wire.v1.RangeSpan
+	(*CacheReport)(nil),             // 28: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),               // 29: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),       // 30: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),              // 31: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),      // 32: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),              // 33: zephyr.wire.v1.RetireNode
+	(*DeclareCellLost)(nil),         // 34: zephyr.wire.v1.DeclareCellLost
+	(*LookupRange)(nil),             // 35: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),             // 36: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),              // 37: zephyr.wire.v1.CellReport
+	(*DirectoryUpload)(nil),         // 38: zephyr.wire.v1.DirectoryUpload
+	(*CellReportResponse)(nil),      // 39: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),               // 40: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),              // 41: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),        // 42: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),           // 43: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),          // 44: zephyr.wire.v1.RecoveryRecord
+	(*MaintenanceRecord)(nil),       // 45: zephyr.wire.v1.MaintenanceRecord
+	(*MaintenanceWindow)(nil),       // 46: zephyr.wire.v1.MaintenanceWindow
+	(*NodeRun)(nil),                 // 47: zephyr.wire.v1.NodeRun
+	(*DrainOrder)(nil),              // 48: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),      // 49: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),            // 50: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),         // 51: zephyr.wire.v1.DirectoryRecord
+	(*SystemEpochs)(nil),            // 52: zephyr.wire.v1.SystemEpochs
+	(*v1.GetStatusRequest)(nil),     // 53: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),         // 54: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),         // 55: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),        // 56: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),       // 57: zephyr.v1.RecoverRequest
+	(*Span)(nil),                    // 58: zephyr.wire.v1.Span
+	(*GetSettings)(nil),             // 59: zephyr.wire.v1.GetSettings
+	(*v1.ChangeSettingRequest)(nil), // 60: zephyr.v1.ChangeSettingRequest
+	(*v1.MaintenanceRequest)(nil),   // 61: zephyr.v1.MaintenanceRequest
+	(*v1.ChangeLimitRequest)(nil),   // 62: zephyr.v1.ChangeLimitRequest
+	(*v1.BackupPositions)(nil),      // 63: zephyr.v1.BackupPositions
+	(*v1.GetStatusResponse)(nil),    // 64: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),        // 65: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),        // 66: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),       // 67: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),      // 68: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),             // 69: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                   // 70: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),           // 71: zephyr.wire.v1.RoutingUpdate
+	(*Settings)(nil),                // 72: zephyr.wire.v1.Settings
+	(*v1.MaintenanceResponse)(nil),  // 73: zephyr.v1.MaintenanceResponse
+	(*v1.Release)(nil),              // 74: zephyr.v1.Release
+	(*Bootstrap)(nil),               // 75: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil),    // 76: zephyr.wire.v1.StoreDurablePosition
+	(*EpochFence)(nil),              // 77: zephyr.wire.v1.EpochFence
+	(*Descriptor)(nil),              // 78: zephyr.wire.v1.Descriptor
+	(*Roster)(nil),                  // 79: zephyr.wire.v1.Roster
+	(*Member)(nil),                  // 80: zephyr.wire.v1.Member
+	(*PositionHolders)(nil),         // 81: zephyr.wire.v1.PositionHolders
+	(*LimitUsage)(nil),              // 82: zephyr.wire.v1.LimitUsage
+	(*v1.KeySpan)(nil),              // 83: zephyr.v1.KeySpan
+	(*v1.NamedLoad)(nil),            // 84: zephyr.v1.NamedLoad
+	(*Cell)(nil),                    // 85: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),          // 86: zephyr.v1.RangeStatus
+	(CellState)(0),                  // 87: zephyr.wire.v1.CellState
+	(*Recover)(nil),                 // 88: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	50,  // 0: zephyr.wire.v1.Control.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	12,  // 1: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	51,  // 2: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	27,  // 3: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	29,  // 4: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	52,  // 5: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	53,  // 6: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	54,  // 7: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	55,  // 8: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	35,  // 9: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	39,  // 10: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	33,  // 11: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	31,  // 12: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	34,  // 13: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	52,  // 0: zephyr.wire.v1.Control.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	14,  // 1: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	53,  // 2: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	29,  // 3: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	31,  // 4: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	54,  // 5: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	55,  // 6: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	56,  // 7: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	57,  // 8: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	37,  // 9: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	41,  // 10: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	35,  // 11: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	33,  // 12: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	36,  // 13: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
 	7,   // 14: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
-	15,  // 15: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
-	32,  // 16: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
-	56,  // 17: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
-	56,  // 18: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
+	17,  // 15: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
+	34,  // 16: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
+	58,  // 17: zephyr.wire.v1.Control.add_recovery:type_name -> zephyr.wire.v1.Span
+	58,  // 18: zephyr.wire.v1.Control.confirm_migration:type_name -> zephyr.wire.v1.Span
 	6,   // 19: zephyr.wire.v1.Control.finalize_upgrade:type_name -> zephyr.wire.v1.FinalizeUpgrade
-	57,  // 20: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
-	58,  // 21: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
-	59,  // 22: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
-	23,  // 23: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
-	60,  // 24: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
+	59,  // 20: zephyr.wire.v1.Control.get_settings:type_name -> zephyr.wire.v1.GetSettings
+	60,  // 21: zephyr.wire.v1.Control.change_setting:type_name -> zephyr.v1.ChangeSettingRequest
+	61,  // 22: zephyr.wire.v1.Control.maintenance:type_name -> zephyr.v1.MaintenanceRequest
+	25,  // 23: zephyr.wire.v1.Control.list_range_spans:type_name -> zephyr.wire.v1.ListRangeSpans
+	62,  // 24: zephyr.wire.v1.Control.change_limit:type_name -> zephyr.v1.ChangeLimitRequest
 	4,   // 25: zephyr.wire.v1.Control.replace_cell:type_name -> zephyr.wire.v1.ReplaceCell
-	61,  // 26: zephyr.wire.v1.ReplaceCell.backup_positions:type_name -> zephyr.v1.BackupPositions
-	14,  // 27: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	62,  // 28: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	28,  // 29: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	30,  // 30: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	63,  // 31: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	64,  // 32: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	65,  // 33: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	66,  // 34: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	37,  // 35: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	67,  // 36: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	68,  // 37: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	13,  // 38: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	69,  // 39: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	16,  // 40: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	70,  // 41: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
-	71,  // 42: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
-	24,  // 43: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
-	5,   // 44: zephyr.wire.v1.ControlResponse.replace_cell:type_name -> zephyr.wire.v1.ReplaceCellResponse
-	0,   // 45: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	72,  // 46: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
-	10,  // 47: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	0,   // 48: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	73,  // 49: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	74,  // 50: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	41,  // 51: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	70,  // 52: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
-	50,  // 53: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	75,  // 54: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
-	76,  // 55: zephyr.wire.v1.Identity.root_range:type_name -> zephyr.wire.v1.Descriptor
-	9,   // 56: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	18,  // 57: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	26,  // 58: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	19,  // 59: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
-	76,  // 60: zephyr.wire.v1.HeartbeatResponse.replacing_ranges:type_name -> zephyr.wire.v1.Descriptor
-	77,  // 61: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	38,  // 62: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	17,  // 63: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	9,   // 64: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	41,  // 65: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	78,  // 66: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	79,  // 67: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
-	50,  // 68: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
-	76,  // 69: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	70,  // 70: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
-	80,  // 71: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	56,  // 72: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	68,  // 73: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	21,  // 74: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	19,  // 75: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
-	20,  // 76: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
-	2,   // 77: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
-	1,   // 78: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
-	22,  // 79: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
-	81,  // 80: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
-	25,  // 81: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
-	82,  // 82: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	82,  // 83: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	82,  // 84: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
-	80,  // 85: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	83,  // 86: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	84,  // 87: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	76,  // 88: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
-	83,  // 89: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	38,  // 90: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	56,  // 91: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	80,  // 92: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	36,  // 93: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
-	69,  // 94: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
-	70,  // 95: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
-	69,  // 96: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	38,  // 97: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 98: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	76,  // 99: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	38,  // 100: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
-	70,  // 101: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
-	80,  // 102: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
-	21,  // 103: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	38,  // 104: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	38,  // 105: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	48,  // 106: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	47,  // 107: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	46,  // 108: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	85,  // 109: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	41,  // 110: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	48,  // 111: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	56,  // 112: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
-	76,  // 113: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	86,  // 114: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	66,  // 115: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	76,  // 116: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	44,  // 117: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
-	59,  // 118: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
-	45,  // 119: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
-	78,  // 120: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	10,  // 121: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
-	9,   // 122: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	123, // [123:123] is the sub-list for method output_type
-	123, // [123:123] is the sub-list for method input_type
-	123, // [123:123] is the sub-list for extension type_name
-	123, // [123:123] is the sub-list for extension extendee
-	0,   // [0:123] is the sub-list for field type_name
+	9,   // 26: zephyr.wire.v1.Control.list_members:type_name -> zephyr.wire.v1.ListMembers
+	63,  // 27: zephyr.wire.v1.ReplaceCell.backup_positions:type_name -> zephyr.v1.BackupPositions
+	16,  // 28: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	64,  // 29: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	30,  // 30: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	32,  // 31: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	65,  // 32: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	66,  // 33: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	67,  // 34: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	68,  // 35: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	39,  // 36: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	69,  // 37: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	70,  // 38: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	15,  // 39: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	71,  // 40: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	18,  // 41: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	72,  // 42: zephyr.wire.v1.ControlResponse.settings:type_name -> zephyr.wire.v1.Settings
+	73,  // 43: zephyr.wire.v1.ControlResponse.maintenance:type_name -> zephyr.v1.MaintenanceResponse
+	26,  // 44: zephyr.wire.v1.ControlResponse.list_range_spans:type_name -> zephyr.wire.v1.RangeSpanList
+	5,   // 45: zephyr.wire.v1.ControlResponse.replace_cell:type_name -> zephyr.wire.v1.ReplaceCellResponse
+	10,  // 46: zephyr.wire.v1.ControlResponse.list_members:type_name -> zephyr.wire.v1.MemberList
+	11,  // 47: zephyr.wire.v1.MemberList.nodes:type_name -> zephyr.wire.v1.Node
+	0,   // 48: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	74,  // 49: zephyr.wire.v1.Node.release:type_name -> zephyr.v1.Release
+	12,  // 50: zephyr.wire.v1.Node.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	0,   // 51: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	75,  // 52: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	76,  // 53: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	43,  // 54: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	72,  // 55: zephyr.wire.v1.Identity.settings:type_name -> zephyr.wire.v1.Settings
+	52,  // 56: zephyr.wire.v1.Identity.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	77,  // 57: zephyr.wire.v1.Identity.epoch_fence:type_name -> zephyr.wire.v1.EpochFence
+	78,  // 58: zephyr.wire.v1.Identity.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11,  // 59: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	20,  // 60: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	28,  // 61: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	21,  // 62: zephyr.wire.v1.Heartbeat.health:type_name -> zephyr.wire.v1.HealthReport
+	78,  // 63: zephyr.wire.v1.HeartbeatResponse.replacing_ranges:type_name -> zephyr.wire.v1.Descriptor
+	79,  // 64: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	40,  // 65: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	19,  // 66: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	11,  // 67: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	43,  // 68: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	80,  // 69: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	81,  // 70: zephyr.wire.v1.HeartbeatResponse.position_holders:type_name -> zephyr.wire.v1.PositionHolders
+	52,  // 71: zephyr.wire.v1.HeartbeatResponse.system_epochs:type_name -> zephyr.wire.v1.SystemEpochs
+	78,  // 72: zephyr.wire.v1.HeartbeatResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	72,  // 73: zephyr.wire.v1.HeartbeatResponse.settings:type_name -> zephyr.wire.v1.Settings
+	82,  // 74: zephyr.wire.v1.HeartbeatResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	58,  // 75: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	70,  // 76: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	23,  // 77: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	21,  // 78: zephyr.wire.v1.StoreReport.health:type_name -> zephyr.wire.v1.HealthReport
+	22,  // 79: zephyr.wire.v1.HealthReport.links:type_name -> zephyr.wire.v1.LinkHealth
+	2,   // 80: zephyr.wire.v1.HealthReport.faults:type_name -> zephyr.wire.v1.StoreFault
+	1,   // 81: zephyr.wire.v1.LinkHealth.status:type_name -> zephyr.wire.v1.HealthStatus
+	24,  // 82: zephyr.wire.v1.RangeLoad.change_backlog:type_name -> zephyr.wire.v1.ChangeBacklog
+	83,  // 83: zephyr.wire.v1.ListRangeSpans.span:type_name -> zephyr.v1.KeySpan
+	27,  // 84: zephyr.wire.v1.RangeSpanList.ranges:type_name -> zephyr.wire.v1.RangeSpan
+	84,  // 85: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	84,  // 86: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	84,  // 87: zephyr.wire.v1.CacheReport.keys:type_name -> zephyr.v1.NamedLoad
+	82,  // 88: zephyr.wire.v1.CacheReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	85,  // 89: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	86,  // 90: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	78,  // 91: zephyr.wire.v1.LookupRange.migrating_range:type_name -> zephyr.wire.v1.Descriptor
+	85,  // 92: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	40,  // 93: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	58,  // 94: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	82,  // 95: zephyr.wire.v1.CellReport.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	38,  // 96: zephyr.wire.v1.CellReport.upload:type_name -> zephyr.wire.v1.DirectoryUpload
+	71,  // 97: zephyr.wire.v1.DirectoryUpload.page:type_name -> zephyr.wire.v1.RoutingUpdate
+	72,  // 98: zephyr.wire.v1.DirectoryUpload.settings:type_name -> zephyr.wire.v1.Settings
+	71,  // 99: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	40,  // 100: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	40,  // 101: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	78,  // 102: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	40,  // 103: zephyr.wire.v1.CellReportResponse.load_targets:type_name -> zephyr.wire.v1.CellUsage
+	72,  // 104: zephyr.wire.v1.CellReportResponse.settings:type_name -> zephyr.wire.v1.Settings
+	82,  // 105: zephyr.wire.v1.CellReportResponse.limit_usages:type_name -> zephyr.wire.v1.LimitUsage
+	23,  // 106: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	40,  // 107: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	40,  // 108: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	50,  // 109: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	49,  // 110: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	48,  // 111: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	87,  // 112: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	43,  // 113: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	50,  // 114: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	58,  // 115: zephyr.wire.v1.MembershipRecord.foreign_recoveries:type_name -> zephyr.wire.v1.Span
+	11,  // 116: zephyr.wire.v1.MembershipRecord.crashed_nodes:type_name -> zephyr.wire.v1.Node
+	78,  // 117: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	88,  // 118: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	68,  // 119: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	78,  // 120: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	46,  // 121: zephyr.wire.v1.MaintenanceRecord.windows:type_name -> zephyr.wire.v1.MaintenanceWindow
+	61,  // 122: zephyr.wire.v1.MaintenanceWindow.request:type_name -> zephyr.v1.MaintenanceRequest
+	47,  // 123: zephyr.wire.v1.MaintenanceWindow.runs:type_name -> zephyr.wire.v1.NodeRun
+	80,  // 124: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	12,  // 125: zephyr.wire.v1.RegistrationRecord.port_binding:type_name -> zephyr.wire.v1.PortBinding
+	11,  // 126: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	127, // [127:127] is the sub-list for method output_type
+	127, // [127:127] is the sub-list for method input_type
+	127, // [127:127] is the sub-list for extension type_name
+	127, // [127:127] is the sub-list for extension extendee
+	0,   // [0:127] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -5917,6 +6063,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_ListRangeSpans)(nil),
 		(*Control_ChangeLimit)(nil),
 		(*Control_ReplaceCell)(nil),
+		(*Control_ListMembers)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[5].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -5937,15 +6084,16 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_Maintenance)(nil),
 		(*ControlResponse_ListRangeSpans)(nil),
 		(*ControlResponse_ReplaceCell)(nil),
+		(*ControlResponse_ListMembers)(nil),
 	}
-	file_zephyr_wire_v1_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_zephyr_wire_v1_control_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

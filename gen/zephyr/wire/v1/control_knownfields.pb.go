@@ -144,6 +144,11 @@ func (m *Control) CheckKnownFields() error {
 			return err
 		}
 	}
+	if choice, isSet := m.Body.(*Control_ListMembers); isSet {
+		if err := choice.ListMembers.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -301,6 +306,42 @@ func (m *ControlResponse) CheckKnownFields() error {
 	}
 	if choice, isSet := m.Body.(*ControlResponse_ReplaceCell); isSet {
 		if err := choice.ReplaceCell.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	if choice, isSet := m.Body.(*ControlResponse_ListMembers); isSet {
+		if err := choice.ListMembers.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *ListMembers) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckKnownFields implements knownfields.Checker.
+func (m *MemberList) CheckKnownFields() error {
+	if m == nil {
+		return nil
+	}
+	if len(m.unknownFields) > 0 {
+		if err := knownfields.CheckTopLevel(m); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.Nodes {
+		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
 	}
@@ -984,6 +1025,11 @@ func (m *MembershipRecord) CheckKnownFields() error {
 		}
 	}
 	for _, element := range m.ForeignRecoveries {
+		if err := element.CheckKnownFields(); err != nil {
+			return err
+		}
+	}
+	for _, element := range m.CrashedNodes {
 		if err := element.CheckKnownFields(); err != nil {
 			return err
 		}
