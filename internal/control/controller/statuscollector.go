@@ -48,7 +48,7 @@ func NewDescribeRequest() *wire.Describe {
 
 // AddHint adds a node that was once in the cell, unless its address is known under a name.
 func (s *StatusCollector) AddHint(hint *wire.Node) {
-	if known := s.hints[hint.Address]; known == nil || known.getName() == hint.Address && !known.isWorking() {
+	if known := s.hints[hint.Address]; known == nil || hint.Name != "" && known.getName() == hint.Address && !known.isWorking() {
 		s.hints[hint.Address] = newNode(&wire.MemberRecord{Node: hint}, 0)
 	}
 }

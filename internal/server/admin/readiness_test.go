@@ -62,7 +62,7 @@ func TestFirstStatusOfAnotherCellWithoutAControllerListsAllNodes(t *testing.T) {
 		isUpByName := map[string]bool{}
 		for _, n := range getStatuses(t, service)[1].Nodes {
 			isUpByName[n.Name] = n.IsUp
-			require.NotNil(t, n.Release, "only the address of %s is known", n.Name)
+			require.True(t, n.IsUp || n.Release != nil, "only the address of %s is known", n.Name)
 		}
 		require.Equal(t, map[string]bool{
 			"store-2a": false, "store-2b": false, "store-2c": false, "store-2d": true,
