@@ -11,7 +11,7 @@ var placementMutants = []mutant{
 	{"outage-relaxes-the-limits", placementPackage, replace("control/placement", "for _, n := range pool.all {", "for _, n := range pool.live {")},
 	{"balancing-ignores-domains", placementPackage, replace("control/placement:keepsSpread", "return p.getConflicts(", "return true || p.getConflicts(")},
 	{"joint-configuration-is-never-at-risk", placementPackage, replace("control/placement", "{r.Stores, r.OldStores, r.Witnesses}", "{r.Stores, r.Witnesses}")},
-	{"revoked-witness-leaves-its-zone", cellControllerPackage, replace("control/controller", "&& !hasSuccessor && hasStoreInZone {", "&& !hasSuccessor && hasStoreInZone && false {")},
+	{"revoked-witness-leaves-its-zone", cellControllerPackage, replace("control/controller", "&& !l.hasSuccessor(record.Node) && hasStoreInZone {", "&& !l.hasSuccessor(record.Node) && hasStoreInZone && false {")},
 	{"zone-is-repaired-like-a-store", cellControllerPackage, replace("control/controller", "case n.state == placement.Dead && n.isRepairDelayed", "case false && n.isRepairDelayed")},
 	{"load-moves-below-capacity", placementPackage, replace("control/placement", "return b.getUtilization() > b.utilizationLimit", "return true")},
 	{"cold-copies-delay-hot-ranges", placementPackage, replace("control/placement", "cost = n.reliefCopyCost", "cost *= 2")},
