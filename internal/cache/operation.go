@@ -97,7 +97,11 @@ func (o *operation) poll(now time.Duration) {
 	o.stageTimes.addSample(o.getWaitStage(), age)
 	isOverdue, isLate := !o.checkBacklogProgress(now) && age >= maxAge, age >= o.getStallAge() || lacksLeader
 	isRangeSilent := o.checkSilence(now, isLate)
-	holdsOthersBack := o.stage == stageRunning && (isLate || isRangeSilent) && !o.worker.admitter.tryStall(o)
+	shouldStall := o.stage == stageRunning && (isLate || isRangeSilent)
+	if shouldStall && o.tryFinishPartialPage() {
+		return
+	}
+	holdsOthersBack := shouldStall && !o.worker.admitter.tryStall(o)
 	switch {
 	case now >= o.deadline:
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")

@@ -64,12 +64,16 @@ type pagedRead struct {
 	decodedBytes, itemCount uint32
 	scanCount               int
 	storeCost               uint32
+	// hasReleasedMemory is set once the page has tried to stall. It then ends with its first items.
+	hasReleasedMemory bool
+}
 
-	// The remaining fields are memory for finishPage.
-	reply     wire.Message
-	replyBody wire.Message_ListReply
-	page      wire.ListReply
-	replier   pageReplier
+// pageReply is the memory of finishPage. It is no part of pagedRead, which an abandoned attempt keeps until its timeout.
+type pageReply struct {
+	message wire.Message
+	body    wire.Message_ListReply
+	page    wire.ListReply
+	replier pageReplier
 }
 
 // startPagedRead answers r, whose request is message, with the page of plan.
@@ -157,7 +161,8 @@ func (p *pagedRead) serveCandidate(routing.Position) {
 }
 
 func (p *pagedRead) hasReachedLimit() bool {
-	return p.scanCount == maxScansPerPage || max(int(p.decodedBytes), len(p.items)) >= keys.MaxPageBytes || p.worker.loop.Now()-p.arrivedAt >= maxPageAge
+	return p.scanCount == maxScansPerPage || p.hasReleasedMemory && len(p.items) > 0 ||
+		max(int(p.decodedBytes), len(p.items)) >= keys.MaxPageBytes || p.worker.loop.Now()-p.arrivedAt >= maxPageAge
 }
 
 // forwardTo implements task. The other cell completes the page.
@@ -190,12 +195,13 @@ func (p *pagedRead) appendItems(items []byte) {
 }
 
 func (p *pagedRead) finishPage(nextPageToken string) {
+	reply := &pageReply{}
 	if p.scanCount > 0 {
-		p.replier = pageReplier{p.client, p.worker.loop, p.items}
-		p.client = &p.replier
+		reply.replier = pageReplier{p.client, p.worker.loop, p.items}
+		p.client = &reply.replier
 	}
-	p.page.Items, p.page.NextPageToken, p.replyBody.ListReply, p.reply.Body = p.items, nextPageToken, &p.page, &p.replyBody
-	p.finish(&p.reply)
+	reply.page.Items, reply.page.NextPageToken, reply.body.ListReply, reply.message.Body = p.items, nextPageToken, &reply.page, &reply.body
+	p.finish(&reply.message)
 }
 
 // pageReplier sends a reply that it may keep, and recycles buffer, which backs it.
@@ -214,4 +220,4 @@ func (r *pageReplier) SendWithin(reply *wire.Message, delay time.Duration) {
 }
 
 // recycle implements task. A page is rare enough to be left to the garbage collector.
-func (p *pagedRead) recycle() {}
+func (p *pagedRead) recycle() { p.items, p.candidate = nil, candidate{} }

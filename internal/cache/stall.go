@@ -72,10 +72,22 @@ func (a *admitter) tryStall(o *operation) bool {
 	return true
 }
 
+// tryFinishPartialPage ends o with its token if it is a page that has items. A stalled page has no memory for those.
+func (o *operation) tryFinishPartialPage() bool {
+	p, isPage := o.task.(*pagedRead)
+	if !isPage || len(p.items) == 0 {
+		return false
+	}
+	p.target = nil // It has not answered.
+	p.finishPage(p.encodeToken())
+	return true
+}
+
 func (o *operation) tryStallMemory(destination uint32) bool {
-	if p, isPage := o.task.(*pagedRead); isPage && p.scanCount == 0 && p.candidate.page == nil {
-		// reserveValue reserves what the page turns out to have.
-		o.worker.memory.ReleaseReservation(o.client, o.memory.Split(o.memory.GetBytes()-operationBytes))
+	if p, isPage := o.task.(*pagedRead); isPage {
+		if p.hasReleasedMemory = true; p.candidate.page == nil { // reserveValue reserves what the page turns out to have.
+			o.worker.memory.ReleaseReservation(o.client, o.memory.Split(o.memory.GetBytes()-operationBytes))
+		}
 	}
 	return tryStallCaller(o.client, destination) && o.worker.memory.TryStallReservation(o.client, &o.memory, destination)
 }
