@@ -6,10 +6,25 @@
 
 **Cause.** A batch charged three times the protobuf size of its response, without a refusal, because its writes may have been applied. The 17 MB of JSON were counted only once they existed. It became worse when a batch began to return the memory of its operations early, which lets more batches run.
 
-**Fix.** Each result of 1 KiB or more is reserved before it is encoded, with the escapes of JSON. A get that finds no memory gets `resource_exhausted`, like one beyond the 3 MiB of a response. The same case then peaked at 123 MiB.
+**A first fix was worse than the bug.** It reserved three copies of each result, with its escapes, before the result was encoded, and refused the gets that found no memory. By then all batches had filled the budget with their replies. With 16 connections the cache returned 67,000 plain objects in 10 s instead of 394,000. The results of writes were still charged without a refusal, and reached 140 MiB.
 
-**Cost.** Batches of plain objects of 8 KB are now fetched and then mostly refused once several run at that cache. With 16 connections it returned 67,000 objects in 10 s instead of 394,000, and with 4 connections 156,000 instead of 377,000. A variant that reserves only the results with many escapes returned 300,000, but peaked at 129 MiB. The right place to wait is the gate, whose estimate for a batch lacks the copies of its response.
+**Fix.** The copies are no longer needed. A batch whose copies do not fit an uncontended budget keeps only its replies, and encodes its response twice: once to find the size and any error, and once in parts of 64 KiB while the client reads. JSON that outgrows the reservation of a page is sent likewise. Calls that Connect serves, such as compressed ones and gRPC-Web, take the same path: Connect writes an empty message, and the writer replaces it.
 
-**What remains.** The results of writes are charged without a refusal, because the writes have been applied. Batches of updates with such metadata reached 138 to 140 MiB.
+Each row is one run of 5 s, with batches of 350 objects of 8 KB, nodes of 128 MiB, and all processes on four CPUs. The objects are counted from the size of the responses.
 
-**Tests.** `TestBatchReservesTheEscapesOfItsResultsBeforeItEncodesThem`, and `TestKnownBugEscapedResultsOfABatchOfWritesExceedTheBudget` for the writes.
+| Case | Objects at 721eff7e | Objects now | Peak now, MiB |
+| --- | --- | --- | --- |
+| Cache, plain gets, 4 connections | 221,000 | 302,000 | 119 |
+| Cache, plain gets, 16 connections | 206,000 | 387,000 | 119 |
+| Proxy, plain gets, 16 connections | 315,000 | 364,000 | 102 |
+| Proxy, escaped gets | 52,000 | 70,000 | 104 |
+| Proxy, escaped updates | 16,000 | 18,000 | 101 |
+| Proxy, escaped pages | 98,000 | 80,000 | 105 |
+
+Beside another job, the cache peaked at 117 MiB for escaped updates, at 118 MiB for compressed batches, and at 124 MiB for escaped pages on 64 connections.
+
+**Rejected on paper.** Reserving the copies before each get leaves room for one such batch at a time. A batch that waits for memory while it holds replies can deadlock with others, and keeps its part of the gate from quiet accounts. So an operation without memory is still refused, but before it is fetched.
+
+**Cost.** A response in parts is encoded twice, which the pages with escapes show.
+
+**Tests.** `TestEscapedObjectsAreReturnedWithinTheBudget`, `TestConcurrentBatchesReturnEveryObjectThatTheyFetch`, `TestEveryProtocolSendsALargeResponseInParts` and `TestClientThatLeavesEndsAResponseInParts`.

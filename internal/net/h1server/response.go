@@ -3,6 +3,7 @@ package h1server
 import (
 	"context"
 	"io"
+	"iter"
 	"net/http"
 	"strconv"
 	"sync"
@@ -42,12 +43,23 @@ func (w *responseWriter) WriteResponse(response *unary.Response) {
 		head = appendHeader(head, "connection", "close")
 	}
 	head = appendHeader(head, "date", w.date.FormatDate(time.Now()))
-	head = strconv.AppendInt(appendHeader(head, "content-length", ""), int64(len(response.Body)), 10)
+	head = strconv.AppendInt(appendHeader(head, "content-length", ""), int64(len(response.Body)+response.PartBytes), 10)
 	head = append(head, lineEnd+lineEnd...)
 
 	sharedBytes := min(len(response.Body), cap(head)-len(head))
 	if _, w.err = w.socket.Write(append(head, response.Body[:sharedBytes]...)); w.err == nil && sharedBytes < len(response.Body) {
 		_, w.err = w.socket.Write(response.Body[sharedBytes:])
+	}
+	if w.err == nil && response.Parts != nil {
+		w.writeParts(response.Parts)
+	}
+}
+
+func (w *responseWriter) writeParts(parts iter.Seq[[]byte]) {
+	for part := range parts {
+		if _, w.err = w.socket.Write(part); w.err != nil {
+			return
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package h2server
 
 import (
+	"iter"
 	"net/http"
 	"strconv"
 	"strings"
@@ -87,7 +88,7 @@ func (w *responseWriter) WriteResponse(response *unary.Response) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	output, length := &c.output, len(response.Body)
-	fitsWindow := length <= min(outputBytes*3/4, w.sendWindow, c.sendWindow)
+	fitsWindow := response.Parts == nil && length <= min(outputBytes*3/4, w.sendWindow, c.sendWindow)
 	switch {
 	case fitsWindow && !output.isShared && !output.isWriting && output.pending == nil:
 		// A connection's only response need not wake the writer.
@@ -101,9 +102,11 @@ func (w *responseWriter) WriteResponse(response *unary.Response) {
 		w.endTicketWithoutMutex()
 	}
 	w.status = response.Status
-	w.endsWithHeaders = len(response.Body) == 0 && len(response.Trailers) == 0
+	w.endsWithHeaders = length+response.PartBytes == 0 && len(response.Trailers) == 0
 	w.sendHeaders(response.Headers...)
-	_, _ = w.sendData(response.Body) // It fails only with the stream.
+	if _, err := w.sendData(response.Body); err == nil && response.Parts != nil { // It fails only with the stream.
+		w.sendParts(response.Parts)
+	}
 	w.finish(response.Trailers...)
 	c.removeStream(w.stream) // The idle timeout and a drain must be able to end the deferred write.
 }
@@ -115,6 +118,17 @@ func (w *responseWriter) endTicketWithoutMutex() {
 		w.conn.mutex.Unlock()
 		defer w.conn.mutex.Lock()
 		w.endTicket()
+	}
+}
+
+// sendParts releases the mutex while parts produces a part.
+func (w *responseWriter) sendParts(parts iter.Seq[[]byte]) {
+	w.conn.mutex.Unlock()
+	defer w.conn.mutex.Lock()
+	for part := range parts {
+		if _, err := w.Write(part); err != nil {
+			return
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ package unary
 import (
 	"context"
 	"io"
+	"iter"
 	"net/http"
 	"time"
 
@@ -80,9 +81,12 @@ type Request struct {
 // Response is a whole response. The server adds the date.
 type Response struct {
 	Status int
-	// Headers have at most 2 KiB in total if there is a Body.
+	// Headers have at most 2 KiB in total if there is a body.
 	Headers []Field
 	Body    []byte
+	// Parts, unless it is nil, yields the rest of the body, which has PartBytes in all. A part is valid until the next is requested.
+	Parts     iter.Seq[[]byte]
+	PartBytes int
 	// Trailers need a ResponseWriter that supports them.
 	Trailers []Field
 }

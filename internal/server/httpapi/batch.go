@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,11 +25,8 @@ const (
 	batchOperationBytes = 2 << 10
 	// maxOperationBytes includes an object, and endedOperationBytes is what an operation keeps besides its reply.
 	maxOperationBytes, endedOperationBytes = batchOperationBytes + keys.MaxObjectBytes, 512
-	// typicalResultBytes is the key and the framing of a result.
+	// typicalResultBytes is the framing of a result.
 	typicalResultBytes = 96
-	// A result of minReservedResultBytes is reserved before it is encoded. In JSON, an escape adds up to 5 bytes to a buffer
-	// that is up to twice as large.
-	minReservedResultBytes, escapeBytes = 1 << 10, 2 * 5
 	// The values of a batch share allocations of up to maxValueChunkBytes.
 	maxValueChunkBytes = 32 << 10
 	// A batch keeps a tenth of its timeout, up to maxBatchMargin, for sending its results.
@@ -116,97 +112,14 @@ func (s service) Batch(ctx context.Context, request *connect.Request[zephyrv1.Ba
 	defer cancel()
 
 	b := &batch{operations: operations, isBackground: request.Msg.IsBackground, backend: s.backend, reservation: call.reservation}
-	b.runOperations(ctx, timeout)
-	fields := b.appendResults(s.takeFieldBuffer(min(b.replyBytes+len(operations)*typicalResultBytes, maxBatchResponseBytes)))
-	// Writes may have been applied, so it is too late to refuse the call.
-	call.reservation.grow(replyCopyCount * (len(fields) - b.reservedResultBytes))
+	results := b.runOperations(ctx, timeout)
+	if !results.tryReserveCopies(call.reservation) {
+		call.reservation.batchResults = results.iterateParts
+		return connect.NewResponse(&zephyrv1.BatchResponse{}), nil
+	}
+	fields := s.takeFieldBuffer(results.estimateBytes())
+	for encoder := (resultEncoder{results: results}); encoder.hasNext(); {
+		fields = encoder.appendNext(fields)
+	}
 	return connect.NewResponse(setEncodedFields(&zephyrv1.BatchResponse{}, fields)), nil
-}
-
-var (
-	errNoBatchResult = &wire.Error{Code: wire.Code_CODE_DEADLINE_EXCEEDED, Message: "the operation had no result at the deadline of the batch"}
-	errOmittedObject = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: "the objects in the response have reached 3 MiB; repeat the get"}
-	// RESOURCE_EXHAUSTED would promise that nothing changed.
-	errOmittedWriteResult = &wire.Error{
-		Code: wire.Code_CODE_UNAVAILABLE, Message: "the write was applied, but the objects in the response have reached 3 MiB; a retry with its request_id returns its result",
-	}
-)
-
-// appendResults appends the fields of the BatchResponse.
-func (b *batch) appendResults(fields []byte) []byte {
-	var response []byte
-	getReply, responseBytes := &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{}}}, 0
-	for index, outcome := range b.outcomes {
-		operation, failure := b.operations[index], outcome.reply.GetError()
-		if !outcome.hasEnded {
-			failure = errNoBatchResult
-		} else if failure == nil {
-			getReply.GetGetReply().Value = outcome.value
-			response, failure = appendObjectResponse(response[:0], operation.request, cmp.Or(outcome.reply, getReply))
-		}
-		switch {
-		case failure != nil:
-		case responseBytes+len(response) <= maxBatchResponseBytes:
-			if failure = b.reserveResult(response, operation.resultField != batchGetField); failure == nil {
-				responseBytes += len(response)
-			}
-		case operation.resultField == batchGetField:
-			failure = errOmittedObject
-		default:
-			failure = errOmittedWriteResult
-		}
-		if failure != nil {
-			fields = appendResult(fields, batchErrorField, encodeBatchError(failure))
-		} else {
-			fields = appendResult(fields, operation.resultField, response)
-		}
-	}
-	return fields
-}
-
-// reserveResult reserves the memory that encoding a large response takes. It returns the error of a get that finds none.
-func (b *batch) reserveResult(response []byte, isWrite bool) *wire.Error {
-	if len(response) < minReservedResultBytes {
-		return nil
-	}
-	byteCount := replyCopyCount * len(response)
-	t := b.reservation.getTicket()
-	if t != nil {
-		b.reservation.setHolder(t.work)
-	}
-	if t != nil && t.isJSON {
-		for _, character := range response {
-			if character < ' ' || character == '"' || character == '\\' {
-				byteCount += escapeBytes
-			}
-		}
-	}
-	if isWrite {
-		b.reservation.grow(byteCount)
-	} else if !b.reservation.tryGrow(byteCount) {
-		b.reservation.countMemoryRefusal()
-		return memoryRefusal.GetError()
-	}
-	b.reservedResultBytes += len(response)
-	return nil
-}
-
-// appendResult appends a BatchResult that has response as the field with number.
-func appendResult(fields []byte, number protowire.Number, response []byte) []byte {
-	fields = protowire.AppendTag(fields, batchResultsField, protowire.BytesType)
-	fields = protowire.AppendVarint(fields, uint64(protowire.SizeTag(number)+protowire.SizeBytes(len(response))))
-	return appendBytesField(fields, number, response)
-}
-
-func encodeBatchError(failure *wire.Error) []byte {
-	err := convertError(failure)
-	text := err.Message()
-	encoded, _ := (&zephyrv1.BatchError{ // It fails for no message without nested ones.
-		Code: err.Code().String(), Message: strings.ToValidUTF8(text[:min(len(text), maxBatchMessageBytes)], ""), Reason: method.GetReasonName(failure.Reason),
-	}).MarshalVT()
-	return encoded
-}
-
-func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(buffer, number, protowire.BytesType), data)
 }

@@ -182,22 +182,27 @@ func (a *batchAdmission) tryStall(index int, destination uint32, byteCount int) 
 	return true
 }
 
-// chargeStalledBytes makes the stalled shares hold totalBytes, the true memory of a call that waits only for stalled operations.
-func (a *batchAdmission) chargeStalledBytes(totalBytes int) {
+// tryChargeStalledBytes makes the stalled shares hold totalBytes, the true memory of a call that waits only for stalled
+// operations. It changes nothing if they have no space for that.
+func (a *batchAdmission) tryChargeStalledBytes(totalBytes int) bool {
 	if len(a.stalled) == 0 {
-		return
+		return true
 	}
 	g := a.ticket.gate
 	missing := admission.Holding{Holder: a.stalled[0].Holder, Cost: min(totalBytes, g.memory.GetUncontendedCapacity())}
 	for _, holding := range a.stalled {
 		missing.Cost -= holding.Cost
 	}
-	if missing.Cost > 0 {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		g.memory.Charge(missing)
+	if missing.Cost <= 0 {
+		return true
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isCharged := g.memory.TryAcquire(missing)
+	if isCharged {
 		a.stalled[0].Cost += missing.Cost
 	}
+	return isCharged
 }
 
 // close releases all but the call's own ticket.

@@ -14,6 +14,9 @@ import (
 var (
 	memoryRefusal   = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, memoryRefusalMessage)
 	overloadRefusal = rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, overloadMessage)
+	// These end an operation that the backend may still execute.
+	batchTimeoutReply = rpc.NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "the operation had no result at the deadline of the batch")
+	batchStallReply   = rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation's range does not answer, and the node has no memory for the batch to wait for it")
 )
 
 // batch is the state of one call of Batch. The backend's loops only copy the replies, and the call's goroutine encodes them.
@@ -28,18 +31,19 @@ type batch struct {
 	admission    batchAdmission
 	// readyIndexes has the operations that wait only for memory.
 	readyIndexes []int
-	// reservedResultBytes is the part of the response for which reserveResult has reserved memory.
-	reservedResultBytes int
 	// progress is signalled when runningCount or pendingCount reaches 0.
 	progress chan struct{}
 
-	// mutex guards the fields below, and is taken before that of the gate. Once isClosed is set, only the counts change.
-	mutex    sync.Mutex
-	isClosed bool
-	outcomes []batchOutcome
+	// mutex guards the fields below, and is taken before that of the gate. Once isClosed is set, only the counts change, and
+	// operations and outcomes are nil.
+	mutex     sync.Mutex
+	isClosed  bool
+	outcomes  []batchOutcome
+	isStalled []bool
 	// pendingCount counts the operations that the backend has, and runningCount those of them that have not stalled.
 	pendingCount, runningCount int
-	replyBytes                 int
+	// responseBytes sums the replies and their requests, which a result can repeat.
+	responseBytes int
 	// unusedBytes is the part of reservation that the ended operations no longer need.
 	unusedBytes int
 	// freeValues is unused memory for the values of outcomes.
@@ -48,23 +52,29 @@ type batch struct {
 
 // batchOutcome has the value of a successful get, or else a reply.
 type batchOutcome struct {
-	hasEnded, isStalled bool
-	value               []byte
-	reply               *wire.Message
+	hasEnded bool
+	// requestBytes is 0 until the operation is submitted.
+	requestBytes int
+	value        []byte
+	reply        *wire.Message
 }
 
 // runOperations returns once all operations have ended, or ctx has, which must have a deadline of timeout. It reduces the
-// reservation to what the replies take.
-func (b *batch) runOperations(ctx context.Context, timeout time.Duration) {
-	b.outcomes, b.progress = make([]batchOutcome, len(b.operations)), make(chan struct{}, 1)
+// reservation to what the results take.
+func (b *batch) runOperations(ctx context.Context, timeout time.Duration) *batchResults {
+	b.outcomes, b.isStalled, b.progress = make([]batchOutcome, len(b.operations)), make([]bool, len(b.operations)), make(chan struct{}, 1)
 	ticket := b.reservation.getTicket()
 	if ticket != nil && len(b.operations) > maxBatchCost { // The gate counts no more operations.
 		b.reservation.setHolder(ticket.work)
 	}
 	ticket.pause()
 	defer ticket.resume()
-	defer b.close()
 	b.readyIndexes = b.admission.offerOperations(ticket, b.operations)
+	return b.close(b.waitForOperations(ctx, timeout))
+}
+
+// waitForOperations submits the operations, and returns the reply for those that have not ended.
+func (b *batch) waitForOperations(ctx context.Context, timeout time.Duration) *wire.Message {
 	ticker, startedAt := time.NewTicker(admission.SweepInterval), time.Now()
 	defer ticker.Stop()
 	for {
@@ -77,17 +87,20 @@ func (b *batch) runOperations(ctx context.Context, timeout time.Duration) {
 		isSubmitted := len(b.readyIndexes) == 0 && b.admission.undecidedCount == 0
 		if isSubmitted && b.runningCount == 0 && pendingCount > 0 {
 			b.releaseEndedOperations()
-			b.admission.chargeStalledBytes(b.reservation.getBytes())
+			if !b.admission.tryChargeStalledBytes(b.reservation.getBytes()) {
+				b.mutex.Unlock()
+				return batchStallReply
+			}
 			b.reservation.limitCountedBytes(0)
 			ticks = nil
 		}
 		b.mutex.Unlock()
 		if isSubmitted && pendingCount == 0 {
-			return
+			return nil
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return batchTimeoutReply
 		case part := <-b.admission.decidedParts:
 			b.takePart(part)
 		case <-b.progress:
@@ -136,6 +149,7 @@ func (b *batch) submitReadyOperations(timeout time.Duration) {
 		operation.request.IsBackground, operation.request.TimeoutMilliseconds = b.isBackground, uint32(max(1, timeout.Milliseconds()))
 		operation.request.QueueWaitMilliseconds = uint32(gateWait.Milliseconds())
 		requests, indexes = append(requests, operation.request), append(indexes, index)
+		b.outcomes[index].requestBytes = operation.request.SizeVT()
 		b.pendingCount++
 		b.runningCount++
 	}
@@ -149,14 +163,14 @@ func (b *batch) submitReadyOperations(timeout time.Duration) {
 func (b *batch) recordReply(index int, reply *wire.Message) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	outcome, part := &b.outcomes[index], b.admission.getPart(index)
+	part := b.admission.getPart(index)
 	part.ticket.recordGrant(reply)
 	if !b.isClosed {
-		replyBytes := b.copyReply(outcome, reply)
-		b.replyBytes += replyBytes
+		replyBytes := b.copyReply(&b.outcomes[index], reply)
+		b.responseBytes += replyBytes + b.outcomes[index].requestBytes
 		b.unusedBytes += b.operations[index].getMaxBytes() - endedOperationBytes - replyBytes
 	}
-	if b.pendingCount--; !outcome.isStalled {
+	if b.pendingCount--; !b.isStalled[index] {
 		part.endedCount++
 		b.countRunningEnd()
 	} else if b.pendingCount == 0 {
@@ -182,12 +196,11 @@ func (b *batch) copyReply(outcome *batchOutcome, reply *wire.Message) (byteCount
 func (b *batch) tryStall(index int, destination uint32) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	outcome := &b.outcomes[index]
-	if !b.isClosed && !outcome.isStalled && b.admission.tryStall(index, destination, b.operations[index].getMaxBytes()) {
-		outcome.isStalled = true
+	if !b.isClosed && !b.isStalled[index] && b.admission.tryStall(index, destination, b.operations[index].getMaxBytes()) {
+		b.isStalled[index] = true
 		b.countRunningEnd()
 	}
-	return outcome.isStalled && !b.isClosed
+	return b.isStalled[index] && !b.isClosed
 }
 
 func (b *batch) countRunningEnd() {
@@ -214,17 +227,25 @@ func (b *batch) shrinkReservation() {
 	b.unusedBytes = 0
 }
 
-// close makes outcomes final.
-func (b *batch) close() {
+// close ends the remaining operations with reply. The backend's callbacks keep b, but not the results.
+func (b *batch) close(reply *wire.Message) *batchResults {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isClosed = true
+	results, pendingBytes := &batchResults{b.operations, b.outcomes, b.responseBytes}, 0
+	for index := range b.outcomes {
+		if outcome := &b.outcomes[index]; !outcome.hasEnded {
+			if outcome.reply = reply; outcome.requestBytes > 0 {
+				pendingBytes += b.operations[index].getMaxBytes() + outcome.requestBytes
+			}
+		}
+	}
+	b.isClosed, b.operations, b.outcomes, b.freeValues = true, nil, nil, nil
 	b.shrinkReservation()
 	if b.admission.close(); b.pendingCount == 0 {
-		return
+		return results
 	}
 	// The backend works on, so the memory stays reserved until it replies.
-	detached := b.reservation.detach()
+	detached := b.reservation.split(pendingBytes)
 	go func() {
 		for isPending := true; isPending; {
 			<-b.progress
@@ -234,4 +255,5 @@ func (b *batch) close() {
 		}
 		detached.resize(0)
 	}()
+	return results
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -87,8 +86,8 @@ func readUncompressedBody(request *http.Request) (message []byte, err error) {
 	if err := limits.readBoundedBody(&input, &io.LimitedReader{R: request.Body}, reserved, request.URL.Path); err != nil {
 		return nil, err
 	}
-	mediaType, _, _ := strings.Cut(strings.ToLower(request.Header.Get("Content-Type")), ";")
-	isGRPC, isJSON := strings.HasPrefix(mediaType, "application/grpc"), strings.Contains(mediaType, "json")
+	format := classifyContentType(request.Header.Get("Content-Type"))
+	isGRPC, isJSON := format.isGRPC, format.isJSON
 	message, encodingHeader := input.Bytes(), "Content-Encoding"
 	isCompressed := request.Header.Get(encodingHeader) == gzipEncoding
 	if isGRPC {

@@ -31,7 +31,6 @@ type demand struct {
 	operationCount int
 	// hasSeveralAccounts is set for a Batch whose operations may not all have the account of work.
 	hasSeveralAccounts bool
-	isJSON             bool
 }
 
 // getFlowKey tells the accounts and kinds of calls apart.
@@ -138,7 +137,7 @@ func (s *callShape) estimateDemand(message []byte, isJSON bool, heldBytes int) d
 	work.Cost = max(work.Cost, heldBytes/admission.BytesPerCost) // The queue bounds its memory by cost.
 	return demand{
 		work: work, waitingBytes: heldBytes, runningBytes: requestBytes + decodedInputFactor*len(message) + replyBytes + operationBytes,
-		replyBytes: replyBytes, operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts, isJSON: isJSON,
+		replyBytes: replyBytes, operationBytes: operationBytes, hasSeveralAccounts: fields.hasSeveralAccounts,
 	}
 }
 

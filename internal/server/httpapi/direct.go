@@ -114,12 +114,16 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	if buffers := c.backendCall.pageBuffers; buffers != nil {
 		c.response.Body, pageBytes = buffers.body[:0], cap(buffers.decoded)
 	}
-	format.encodeResponse(&c.response, result, err)
+	if err == nil {
+		err = format.encodeMessage(&c.response, result, &c.reservation)
+	}
+	format.encodeStatus(&c.response, err)
 	if request.Ticket == nil { // Otherwise the server ends it, before any wait for the client.
 		c.reservation.ticket.End()
 	}
-	// While the client reads, the other copies of the request and of the reply are garbage.
-	c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + pageBytes + cap(c.response.Body))
+	if c.response.Parts == nil { // While the client reads, the other copies of the request and of the reply are garbage.
+		c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + pageBytes + cap(c.response.Body))
+	}
 	if t := c.reservation.ticket; t != nil {
 		heldBytes := int(c.reservation.byteCount.Load())
 		conn.addUnreadBytes(t.getFlowKey(), heldBytes)
@@ -167,7 +171,7 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 
 func (c *directCall) finish(conn *connection) {
 	c.reservation.ticket.End()
-	c.reservation.ticket = nil
+	c.reservation.ticket, c.reservation.batchResults = nil, nil
 	c.reservation.resize(0)
 	_, _ = conn.recordActivity()
 	if buffers := c.backendCall.pageBuffers; buffers != nil {

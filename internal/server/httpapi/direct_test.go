@@ -56,7 +56,7 @@ func describeOutcome[Response any](response *connect.Response[Response], err err
 		header := failure.Meta()
 		return outcome{"", failure.Error(), header.Get(retryDelayHeader), header.Get("Retry-After"), header.Get(directHeader) != ""}
 	}
-	encoded, _ := (&protocol{}).appendMessage(nil, any(response.Msg).(message))
+	encoded, _ := (&protocol{}).appendProtobuf(nil, any(response.Msg).(message))
 	return outcome{encodedResult: string(encoded), isDirect: response.Header().Get(directHeader) != ""}
 }
 

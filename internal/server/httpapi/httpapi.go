@@ -43,7 +43,7 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
 	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend: backend}, WithStrictInput(), withoutCompression,
 		connect.WithReadMaxBytes(MaxBatchBytes), // LimitBodies applies the limit of each call.
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptContextErrors)))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptContextErrors), connect.UnaryInterceptorFunc(interceptLargeResponses)))
 	mux.Handle(path, LimitBodies(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)

@@ -18,7 +18,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -80,9 +79,23 @@ type bubbleServer struct {
 	sharedLease *budget.Lease
 	// timeoutMilliseconds, unless it is empty, is the timeout of the next calls.
 	timeoutMilliseconds string
-	clients             *budget.Budget
-	gate                *gate
-	calls               sync.WaitGroup
+	// observeWrite, unless it is nil, precedes each write of a response.
+	observeWrite func(data []byte)
+	clients      *budget.Budget
+	gate         *gate
+	calls        sync.WaitGroup
+}
+
+type observedRecorder struct {
+	*httptest.ResponseRecorder
+	observeWrite func(data []byte)
+}
+
+func (r observedRecorder) Write(data []byte) (int, error) {
+	if r.observeWrite != nil {
+		r.observeWrite(data)
+	}
+	return r.ResponseRecorder.Write(data)
 }
 
 // runInBubble passes test a new server of a partialBackend, and then requires that the server holds nothing.
@@ -107,8 +120,6 @@ func runInBubble(t *testing.T, capacityBytes int, test func(s *bubbleServer)) {
 type outcomeCounts struct {
 	mutex  sync.Mutex
 	counts map[string]int
-	// responseBytes sums the bodies.
-	responseBytes int
 }
 
 func (c *outcomeCounts) addResponse(body []byte) {
@@ -122,7 +133,7 @@ func (c *outcomeCounts) addResponse(body []byte) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.responseBytes += len(body); c.counts == nil {
+	if c.counts == nil {
 		c.counts = map[string]int{}
 	}
 	if len(response.Results) == 0 {
@@ -142,7 +153,7 @@ func (s *bubbleServer) startCall(path, body string, outcomes *outcomeCounts) {
 		request.Header.Set("Connect-Timeout-Ms", s.timeoutMilliseconds)
 	}
 	s.calls.Go(func() {
-		response := httptest.NewRecorder()
+		response := observedRecorder{httptest.NewRecorder(), s.observeWrite}
 		s.handler.ServeHTTP(response, request)
 		outcomes.addResponse(response.Body.Bytes())
 	})
@@ -272,23 +283,6 @@ func TestBatchAtItsDeadlineLeavesNoOperationInTheGate(t *testing.T) {
 	})
 }
 
-func TestBatchReservesTheEscapesOfItsResultsBeforeItEncodesThem(t *testing.T) {
-	const getCount, metadataBytes = 350, 8000
-	for character, expected := range map[string][]string{"v": {"ok"}, "\x01": {"ok", "resource_exhausted"}} {
-		value := keys.AppendValue(nil, 1, 1, keys.AppendBody(nil, &zephyrv1.PutRequest{UserMetadata: map[string]string{"m": strings.Repeat(character, metadataBytes)}}))
-		runInBubble(t, 2*smallestBudgetBytes, func(s *bubbleServer) {
-			s.backend.backendFunc = func(*wire.Message) *wire.Message {
-				return &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{Value: value}}}
-			}
-			var outcomes outcomeCounts
-			gets := formatOperations("get", "healthy", getCount, "")
-			s.startCall(batchPath, formatBatch(gets[:1], gets[1:]), &outcomes)
-			s.calls.Wait()
-			require.Equal(t, expected, slices.Sorted(maps.Keys(outcomes.counts)))
-		})
-	}
-}
-
 // No size between those that succeed and those that are too large is refused with a retryable error.
 func TestEachSizeOfABatchHasAFinalResultOnTheSmallestNode(t *testing.T) {
 	for _, name := range []string{"put", "get"} {
@@ -349,26 +343,4 @@ func TestKnownBugCallsOfManyAccountsFillTheGateBeforeTheyStall(t *testing.T) {
 	}
 	require.Zero(t, countHealthyRefusals(20), "control: the calls stall before they fill the gate")
 	require.Positive(t, countHealthyRefusals(400))
-}
-
-// See journal/bugs/batch-response-exceeds-memory.md.
-func TestKnownBugEscapedResultsOfABatchOfWritesExceedTheBudget(t *testing.T) {
-	const deleteCount, metadataBytes = 370, 8000
-	getResponseBytes := func(character string) (byteCount int) {
-		value := keys.AppendValue(nil, 1, 1, keys.AppendBody(nil, &zephyrv1.PutRequest{UserMetadata: map[string]string{"m": strings.Repeat(character, metadataBytes)}}))
-		runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
-			s.backend.backendFunc = func(*wire.Message) *wire.Message {
-				return &wire.Message{Body: &wire.Message_WriteReply{WriteReply: &wire.WriteReply{Previous: value}}}
-			}
-			var outcomes outcomeCounts
-			deletes := formatOperations("delete", "healthy", deleteCount, `,"return_previous":true`)
-			s.startCall(batchPath, formatBatch(deletes[:1], deletes[1:]), &outcomes)
-			s.calls.Wait()
-			require.Equal(t, map[string]int{"ok": deleteCount}, outcomes.counts)
-			byteCount = outcomes.responseBytes
-		})
-		return byteCount
-	}
-	require.Less(t, getResponseBytes("v"), smallestBudgetBytes/4, "control: the metadata needs no escapes")
-	require.Greater(t, getResponseBytes("\x01"), smallestBudgetBytes)
 }

@@ -46,6 +46,12 @@ var protocols = []protocol{
 	{contentType: "application/json; charset=utf-8", isJSON: true},
 }
 
+// classifyContentType returns the encoding of any call that Connect serves. gRPC-Web frames its messages like gRPC.
+func classifyContentType(contentType string) protocol {
+	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
+	return protocol{contentType: contentType, isGRPC: strings.HasPrefix(mediaType, "application/grpc"), isJSON: strings.Contains(mediaType, "json")}
+}
+
 var grpcTimeoutUnits = map[byte]time.Duration{
 	'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
 }
@@ -121,11 +127,8 @@ func (p *protocol) decodeRequest(body []byte, request message) error {
 	return strictProtobufCodec{}.Unmarshal(body, request)
 }
 
-// encodeResponse adds err to response, or result if err is nil.
-func (p *protocol) encodeResponse(response *unary.Response, result message, err error) {
-	if err == nil {
-		response.Body, err = p.appendMessage(response.Body, result)
-	}
+// encodeStatus completes response, whose body is replaced by err unless that is nil.
+func (p *protocol) encodeStatus(response *unary.Response, err error) {
 	failure, hasCode := errors.AsType[*connect.Error](convertContextError(err))
 	if err != nil && !hasCode {
 		failure = connect.NewError(connect.CodeInternal, err)
@@ -150,10 +153,7 @@ func (p *protocol) encodeResponse(response *unary.Response, result message, err 
 	response.Headers = append(response.Headers, unary.Field{Name: "content-type", Value: contentType})
 }
 
-func (p *protocol) appendMessage(buffer []byte, result message) ([]byte, error) {
-	if p.isJSON {
-		return appendResponseJSON(buffer, result)
-	}
+func (p *protocol) appendProtobuf(buffer []byte, result message) ([]byte, error) {
 	size := result.SizeVT()
 	if buffer = slices.Grow(buffer, grpcPrefixBytes+size); p.isGRPC {
 		buffer = appendGRPCPrefix(buffer, size)

@@ -73,6 +73,7 @@ func limitRequests(next http.Handler, probePaths []string) http.Handler {
 			request = request.WithContext(context.WithValue(request.Context(), reservationKey{}, reserved))
 			request.Body = &limitedBody{request.Body, conn, reserved}
 			next.ServeHTTP(limited, request)
+			_ = limited.writeReplacement() // Connect writes nothing for an empty binary message.
 		} else {
 			reserved.grow(requestBytes) // The client may not read the refusal either.
 			failure := reserved.refuseForMemory()
@@ -117,6 +118,7 @@ type reservation struct {
 	// spareBytes is the part of byteCount that the gate has reserved, and that the request has not asked for yet.
 	spareBytes int
 	largeRequest
+	largeResponse
 }
 
 // waitForAdmission passes the call at path through the gate, unless it has a ticket already.
@@ -178,6 +180,18 @@ func (r *reservation) tryGrow(byteCount int) bool {
 	return isReserved
 }
 
+// tryGrowUncontended is tryGrow for memory that the request can do without, and that no other is likely to need.
+func (r *reservation) tryGrowUncontended(byteCount int) bool {
+	if r == nil {
+		return true
+	}
+	_, isReserved := r.lease.TryReserveUncontended(byteCount)
+	if isReserved {
+		r.byteCount.Add(int64(byteCount))
+	}
+	return isReserved
+}
+
 // reserve is like tryGrow, and returns the error of the call. No retry helps a batch that an idle node would refuse too.
 func (r *reservation) reserve(byteCount int) error {
 	if r != nil && r.isBatch && r.getBytes()+byteCount > r.lease.GetMaxRequestBytes() {
@@ -214,15 +228,22 @@ func (r *reservation) resize(byteCount int) {
 
 // detach moves all bytes of r to a new reservation.
 func (r *reservation) detach() *reservation {
-	detached := &reservation{}
-	if r != nil {
-		if r.ticket != nil {
-			r.takeSpareBytes(&r.ticket.reservedReplyBytes)
-		}
-		detached.lease = r.lease
-		detached.byteCount.Store(r.byteCount.Swap(0))
+	if ticket := r.getTicket(); ticket != nil {
+		r.takeSpareBytes(&ticket.reservedReplyBytes)
 	}
-	return detached
+	return r.split(r.getBytes())
+}
+
+// split moves up to byteCount bytes of r to a new reservation.
+func (r *reservation) split(byteCount int) *reservation {
+	part := &reservation{}
+	if r != nil {
+		byteCount = min(byteCount, r.getBytes())
+		part.lease = r.lease
+		part.byteCount.Store(int64(byteCount))
+		r.byteCount.Add(-int64(byteCount))
+	}
+	return part
 }
 
 // limitedBody reserves memory for what it reads.
@@ -252,9 +273,9 @@ type limitedWriter struct {
 	isFlushed   bool
 }
 
-func (w *limitedWriter) Write(data []byte) (int, error) {
+func (w *limitedWriter) writeData(data []byte) (int, error) {
 	w.reservation.ticket.End() // A client that does not read must hold no credit of its account.
-	// JSON escapes can make a response larger than all that was reserved for it.
+	// A response of another handler, or JSON escapes in one object, can be larger than all that was reserved.
 	if len(data) > int(w.reservation.byteCount.Load()) {
 		w.reservation.resize(len(data))
 	}

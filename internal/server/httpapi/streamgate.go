@@ -27,9 +27,9 @@ func (h *DirectHandler) OpenGate(ctx context.Context) unary.Gate {
 	}
 	h.encodeRefusals.Do(func() {
 		h.grpcRefusal.Headers, h.grpcWebRefusal.Headers, h.jsonRefusal.Headers = slices.Clone(h.Headers), slices.Clone(h.Headers), slices.Clone(h.Headers)
-		(&protocol{contentType: "application/grpc-web", isGRPC: true}).encodeResponse(&h.grpcWebRefusal, nil, newOverloadError())
-		(&protocol{contentType: "application/grpc", isGRPC: true}).encodeResponse(&h.grpcRefusal, nil, newOverloadError())
-		(&protocol{}).encodeResponse(&h.jsonRefusal, nil, newOverloadError())
+		(&protocol{contentType: "application/grpc-web", isGRPC: true}).encodeStatus(&h.grpcWebRefusal, newOverloadError())
+		(&protocol{contentType: "application/grpc", isGRPC: true}).encodeStatus(&h.grpcRefusal, newOverloadError())
+		(&protocol{}).encodeStatus(&h.jsonRefusal, newOverloadError())
 	})
 	g := &streamGate{conn: conn, grpcRefusal: &h.grpcRefusal, grpcWebRefusal: &h.grpcWebRefusal, jsonRefusal: &h.jsonRefusal}
 	g.held.lease, _ = conn.recordActivity()

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -58,9 +60,16 @@ func appendObjectField(buffer []byte, number protowire.Number, key string, value
 // appendResponseJSON appends the protobuf JSON mapping of response. One of MetadataService must be a
 // result of setEncodedFields.
 func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
+	w := jsonWriter{buffer: buffer, maxBytes: math.MaxInt}
+	w.writeResponse(response, nil)
+	return w.buffer, w.err
+}
+
+// writeResponse is appendResponseJSON. batchResults is that of largeResponse.
+func (w *jsonWriter) writeResponse(response proto.Message, batchResults iter.Seq[[]byte]) {
 	fields := response.ProtoReflect().GetUnknown()
 	// Field names and base64 make JSON up to about twice as long. Growing step by step would copy it often.
-	w := jsonWriter{buffer: append(slices.Grow(buffer, 2*len(fields)), '{')}
+	w.buffer = append(slices.Grow(w.buffer, min(2*len(fields), w.maxBytes)), '{')
 	switch response := response.(type) {
 	case *zephyrv1.GetResponse, *zephyrv1.PutResponse, *zephyrv1.UpdateResponse:
 		w.writeObjectFields(fields)
@@ -77,7 +86,11 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 		w.writeField(fields, usageField, `"usage":[`, "]", w.writeUsage)
 		w.writePageToken(response.NextPageToken)
 	case *zephyrv1.BatchResponse:
-		w.writeField(fields, batchResultsField, `"results":[`, "]", w.writeBatchResult)
+		if batchResults == nil {
+			w.writeField(fields, batchResultsField, `"results":[`, "]", w.writeBatchResult)
+		} else {
+			*w = w.appendBatchResults(batchResults)
+		}
 	case *zephyrv1.ListResponse:
 		w.writeField(fields, keys.ObjectsField, `"objects":[`, "]", w.writeObject)
 		w.writeField(fields, keys.CommonPrefixesField, `"commonPrefixes":[`, "]", w.writeString)
@@ -89,15 +102,38 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 		w.writeField(fields, changesField, `"changes":[`, "]", w.writeChange)
 		w.writePageToken(response.NextPageToken)
 	default:
-		return protojson.MarshalOptions{}.MarshalAppend(buffer, response)
+		w.buffer, w.err = protojson.MarshalOptions{}.MarshalAppend(w.buffer[:len(w.buffer)-len("{")], response)
+		return
 	}
-	return append(w.buffer, '}'), w.err
+	w.buffer = append(w.buffer, '}')
+}
+
+// appendBatchResults works on a copy of w, because the loop makes that escape to the heap.
+func (w jsonWriter) appendBatchResults(parts iter.Seq[[]byte]) jsonWriter {
+	w.buffer = append(slices.Grow(w.buffer, partBytes+2*keys.MaxObjectBytes), `"results":[`...)
+	for part := range parts {
+		w.writeField(part, batchResultsField, "", "", w.writeBatchResult)
+	}
+	w.buffer = append(w.buffer, ']')
+	return w
 }
 
 // jsonWriter transcodes encoded messages. After an error its buffer is not valid JSON.
 type jsonWriter struct {
 	buffer []byte
 	err    error
+	// A buffer beyond maxBytes is flushed to yield after the next element, or only counted if that is nil.
+	maxBytes, flushedBytes int
+	yield                  func([]byte) bool
+}
+
+// flush keeps the last byte, which beginElement needs.
+func (w *jsonWriter) flush() {
+	last := len(w.buffer) - 1
+	if w.flushedBytes += last; w.yield != nil && !w.yield(w.buffer[:last]) {
+		w.yield = nil
+	}
+	w.buffer = append(w.buffer[:0], w.buffer[last])
 }
 
 func (w *jsonWriter) requireValid(isValid bool) {
@@ -121,7 +157,9 @@ func (w *jsonWriter) writeField(message []byte, number protowire.Number, opening
 		if reader.Number == number {
 			w.beginElement(opening)
 			writeElement(reader.Data)
-			opening = ""
+			if opening = ""; len(w.buffer) > w.maxBytes {
+				w.flush()
+			}
 		}
 	}
 	if w.requireValid(!reader.IsMalformed); opening == "" {
@@ -262,9 +300,6 @@ func (w *jsonWriter) writeString(text []byte) {
 		index := findEscapeIndex(text)
 		if w.buffer = append(w.buffer, text[:index]...); index == len(text) {
 			break
-		}
-		if len(w.buffer)+len(`\u0000`) > cap(w.buffer) {
-			w.buffer = slices.Grow(w.buffer, 2*len(w.buffer)) // append would leave five times a large response as garbage.
 		}
 		if character := text[index]; character < ' ' {
 			w.buffer = append(w.buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
