@@ -242,6 +242,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A connection to the wrong witness blocked writes for good](bugs/connection-to-another-witness.md)
 - [One busy key or unavailable range stalled a consumer](bugs/consumer-stalls-behind-one-span.md)
 - [The manual contradicted itself](bugs/contradicting-promises.md)
+- [The records of copies made a verified backup impossible to restore](bugs/copy-records-exceed-frame.md)
 - [A current disk was quarantined after a boot from an old image](bugs/current-disk-taken-for-old.md)
 - [One damaged page during a replay cost the whole store](bugs/damage-during-replay.md)
 - [Damaged leaders were never repaired while every store had damage](bugs/damaged-leaders-never-repaired.md)

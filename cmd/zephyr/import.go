@@ -104,7 +104,8 @@ All input is checked before anything is written. Repeating the command with the 
 completes an interrupted run. It skips a key whose latest version is not in the input, or whose
 latest version a client has removed since the first run began, and then exits with 1.
 It refuses a new input whose keys have versions, may have been imported before, or are in a
-restored range or bucket, unless --recreate-deleted is set.
+restored range or bucket, unless --recreate-deleted is set. In a cluster that was upgraded from
+version 5, any other new input needs --confirm-first-import.
 
 The writes go directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),
@@ -115,6 +116,7 @@ The writes go directly to the stores, so their native ports must be reachable.`,
 	flags.StringVar(&config.TemporaryDirectory, "temp-dir", os.TempDir(), "`DIR` for the checked input, which needs about its size")
 	flags.Var((*positiveCount)(&config.MaxRate), "max-rate", "write at most this many versions per second, to protect other traffic (default: no limit)")
 	flags.BoolVar(&config.RecreatesDeleted, "recreate-deleted", false, "continue each key after its latest version, even if a client has removed later ones before")
+	flags.BoolVar(&config.IsFirstImport, "confirm-first-import", false, "confirm that no earlier release has imported a version of the input")
 	flags.BoolVar(&config.AllowsUnorderedTimes, "allow-unordered-times", false, "trust the order of a key's lines even where their modified_at rises")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {

@@ -85,16 +85,14 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 	}
 	if clusterversion.GetRangeVersion(state.Range) >= clusterversion.V6 {
 		part.Copies = importhistory.ListCopies(state.ImportHistory, GetEngineSpan(part, keys.Objects))
-		part.MayLackCopies = importhistory.MayLackCopies(state.ImportHistory, state.Range.Generation)
+		part.HasAllCopies = !importhistory.MayLackCopies(state.ImportHistory, state.Range)
 	}
 	return part
 }
 
 // GetIncludedVersion returns a version below that of every object that the range creates after state.
 func GetIncludedVersion(state *wire.RangeState) uint64 {
-	// Releases before disk format 4 set neither RestoreSequence nor IsComplete, and only raise the counter at the end.
-	history := state.ImportHistory
-	if history.GetRestore().GetVersion() == state.LastVersion || history.GetRestoreSequence() != 0 && history.Restore != nil && !history.Restore.IsComplete {
+	if importhistory.IsRestoreUnfinished(state.ImportHistory, state.LastVersion) {
 		return 0 // Restored objects keep their versions.
 	}
 	return state.LastVersion

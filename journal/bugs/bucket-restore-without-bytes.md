@@ -22,19 +22,27 @@ the command now compares the garbage of every bucket with the backup.
 No backup had those records, so a copy that another cluster restored from its own backup was not known as one there. From range version 6 on, each part of a backup has the records of its span, and says if its range may have lost any.
 A restore follows them from its bucket, and adds them to the cluster before it loads. The target's record covers the whole bucket, because a concurrent backup may read its ranges in any order.
 
-**Cost.** That comparison needs every range, and one pass over the bucket's backup per million entries. After a recovery, or the restore of a cell or a cluster, a bucket with locations needs `--allow-shared-bytes`, also where another cluster restores it from a later backup. A range with a collector rewrites its descriptor record once a minute. Scripts that restore a bucket beside collectors need the flag.
+An earlier release has recorded no copy, and the fourth test showed that a restore of the original misses one. Two rules without a look at the data fail. The age of the backup decides nothing,
+because a backup from after the upgrade has the same locations. A refusal in every upgraded cluster would last for good, and operators would pass the flag by habit. The refusal where a record may be lost had that fault too.
 
-**What remains.** The command cannot see another cluster that shares the bytes.
+So a missing record now causes a search instead of a refusal. A range notes its upgrade, and a part of a backup says if its records are complete. Otherwise the command sorts the keys and locations of the backup into a file,
+and compares the objects, versions, attachments and garbage of every range with it. A copy has the same keys, so after each page the search skips to the next key of the file. A copy that was deleted and collected leaves no trace,
+so the collections of all ranges then count.
 
-An earlier release has recorded no copy, and the fourth test showed that a restore of the original misses one. I considered two client-side rules, and built neither. The age of the backup
-decides nothing, because a backup from after the upgrade has the same locations. The only trace of an upgrade in a range is its time of collection, so a refusal on that would demand
-`--allow-shared-bytes` wherever a collector has ever run, and operators would pass it by habit. Recording the upgrade separately would demand the flag in every upgraded cluster, for good.
-The only exact check compares the backup with the locations of every other bucket, because an earlier release has restored a version history with ordinary writes. That reads the whole cluster through one process for each restore, and I did not build it.
-The same comparison could replace the refusal where a record may be lost, so that refusal is a known issue too. Keeping the backup's records in a restored cluster would remove most of its cases.
+Reading that design for sequences showed two gaps. A copy from a backup without records can arrive before an original whose own backup has all of them, so such a restore from another cluster marks every range.
+A mark in one fixed range would have made every restore depend on that range. Two concurrent restores that no record links see nothing of each other before they load, so each searches the restored buckets again at its end.
 
-Concurrent restores that refuse each other leave their open spans, which count as copies. The fourth test found that they still printed "nothing was changed", and the error now says what remains.
-I did not withdraw the span: no entry does that, and marking it as loaded would make `--resume` skip every key.
+Concurrent restores that refused each other left their open spans, which counted as copies. No entry withdraws the span of an import, and a mark that it was refused could hide a concurrent run of the same input.
+A restore now first opens a span without a key as its claim, checks, and closes that claim if it refuses.
 
-**Tests.** `TestBucketRestoreFindsTheCopiesThatOtherClustersHaveMade`, `TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord`, `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestConcurrentBucketRestoresShareNoBytes`,
+**Cost.** The search needs every range, and lasts for good in an upgraded or restored cluster. It reads at least one page per range and keyspace, and all of a bucket whose keys interleave with more restored ones than it has pages.
+Recording a range's last version at its upgrade could spare it for later buckets, and is not built. A restore makes up to four more log entries. A range with a collector rewrites its descriptor record once a minute.
+Scripts that restore a bucket beside collectors need the flag.
+
+**What remains.** The command cannot see another cluster that shares the bytes, nor a location that a client has put under another key.
+
+**Tests.** `TestBucketRestoreFindsTheCopiesThatOtherClustersHaveMade`, `TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord`, `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestRefusedBucketRestoreDoesNotCountAsACopy`,
+`TestBucketRestoreThatHasLostItsClaimChecksAgain`, `TestBulkLoadsDoNotTrustTheMissingRecordsOfAnEarlierRelease`, `TestBucketRestoreFindsACopyWhoseBackupHasNoRecord`,
+`TestLastOfTwoConcurrentRestoresWithoutARecordFails`, `TestRestoredClusterRestoresABucketThatSharesNoBytes`, `TestSearchFindsExactlyTheBucketsWithAKeyAndItsLocation`,
 `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
 `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

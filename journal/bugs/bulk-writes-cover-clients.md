@@ -27,8 +27,12 @@ the limits of the import history: about 1,000 deletes ahead of it and 2,000 inpu
 A different input could still begin between the check and the first change. The command now reads the spans again after it has opened its own, from which on the ranges record removals for it. A repetition
 does so too until a span of its input is loaded, because a refused run leaves an open span. Two overlapping imports that start together can both refuse.
 
-**What remains.** An earlier release has imported with ordinary writes, and an emptied key leaves no record. The range then equals one in which clients have written and removed other keys, so no check
-can tell the repetition from a first import. Refusing every first import in an upgraded cluster would make `--recreate-deleted` the usual command line, whose repetition recreates removed versions far more often. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
+An earlier release has imported with ordinary writes, and an emptied key leaves no record, so no check can tell the repetition from a first import. I first left that open, because a refusal would have made
+`--recreate-deleted` the usual command line, whose repetition recreates removed versions far more often. That was an argument against the flag, and not against the refusal. A range that had writes at version 5 now notes that
+at its upgrade, and the command then needs `--confirm-first-import`, which starts no new round and so is safe to repeat. Version 4 had no such command.
 
-**Tests.** `TestVersionsImportUndoesNoRemovalAfterAConcurrentImport`, `TestVersionsImportRefusesEveryKeyOfARestoredBucket`, `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`, `TestVersionsImportRefusesKeysWithoutARecordOfRemovals`,
+**What remains.** In a cluster that began at version 6, the command of an earlier release is an ordinary client, whose writes are no import. A `DeleteVersion` of a version that has not arrived yet has no effect, and is not recorded.
+
+**Tests.** `TestBulkLoadsDoNotTrustTheMissingRecordsOfAnEarlierRelease`, `TestUpgradeRecordsWhatTheEarlierVersionHasNotRecorded`,
+`TestVersionsImportUndoesNoRemovalAfterAConcurrentImport`, `TestVersionsImportRefusesEveryKeyOfARestoredBucket`, `TestVersionsImportWritesNothingAfterAClient`, `TestDelayedWriteOfVersionsImportHasNoEffect`, `TestChangedInputOfVersionsImportUndoesNoRemoval`, `TestVersionsImportRefusesKeysWithoutARecordOfRemovals`,
 `TestImportedWriteFollowsNoDeleteThatItCouldUndo`, and the promise check.

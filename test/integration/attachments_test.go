@@ -73,6 +73,7 @@ func TestAttachmentsSurviveBackupsAndRestores(t *testing.T) {
 	target.runClientCommand("restore", "--from", url).requireSuccess(t)
 	restored := target.dialClient()
 	require.Equal(t, expected, listAttachmentNames(t, restored, client.ListAttachmentsRequest{}))
+	target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireFailure(t, 1, "the same bytes as bucket clips")
 	for _, key := range []string{"a", "d/x", "d/z", "z"} {
 		_, err := restored.Delete(newContext(t), client.DeleteRequest{Bucket: "clips", Key: key, Attachments: []client.AttachmentWrite{
 			{Name: "upload", Action: client.AttachmentDelete, IfExists: true}, {Name: "part", Action: client.AttachmentDelete, EnqueuePrevious: true},
@@ -81,8 +82,7 @@ func TestAttachmentsSurviveBackupsAndRestores(t *testing.T) {
 	}
 	require.Empty(t, listAttachmentNames(t, restored, all))
 	require.Len(t, listAllGarbage(t, restored, client.ListGarbageRequest{}), 3)
-	target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireFailure(t, 1, "a copy whose record was lost")
-	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy", "--allow-shared-bytes").requireSuccess(t), "restored 4 attachments\nleft out 3")
+	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--as", "copy").requireSuccess(t), "restored 4 attachments\nleft out 3")
 	require.Contains(t, target.runClientCommand("restore", "--from", url, "--bucket", "clips", "--confirm-bytes-kept", "--allow-shared-bytes").requireSuccess(t), "restored 7 attachments\nremoved 3 entries")
 	require.Equal(t, expected, listAttachmentNames(t, restored, all))
 	firstRestore := []string{"restore", "--from", url, "--number", "1", "--bucket", "clips", "--resume", "--confirm-bytes-kept", "--allow-shared-bytes"}

@@ -2,8 +2,6 @@ package integration
 
 import (
 	"bytes"
-	"io"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -12,14 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/backup/repository"
-	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
-	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
-	"github.com/zephyrline/zephyr/test/release"
 )
 
 // runCommandLines requires each of commandLines to succeed. No argument may contain a space.
@@ -58,15 +52,6 @@ func TestVersionsImportRefusesKeysWithoutARecordOfRemovals(t *testing.T) {
 	target.requireKeys("k", "z")
 }
 
-func TestKnownBugVersionsImportRecreatesAVersionThatAnEarlierReleaseHasImported(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, localcluster.Options{Caches: 1})
-	// An earlier release has imported with ordinary writes.
-	cluster.runCommandLines("put clips/k --versioning enabled --source-version 1", "versions delete clips/k --source-version 1",
-		"versions import "+writeInput(t, oneVersionLine))
-	cluster.requireKeys("k")
-}
-
 func TestVersionsImportUndoesNoRemovalAfterAConcurrentImport(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Caches: 1})
@@ -101,51 +86,10 @@ func TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies(t *testing.T) {
 	require.Empty(t, cluster.listGarbageLocations())
 	cluster.runClientCommand("restore", "--bucket", "preview", "--from", laterURL, "--recreate-deleted").requireFailure(t, 1, "the same bytes as bucket clips")
 
-	restored, restoredURL := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	restored := startCluster(t, localcluster.Options{Caches: 1})
 	restored.runCommandLines("restore --from " + laterURL)
-	restored.runClientCommand(strings.Fields(restore+" --confirm-bytes-kept")...).requireFailure(t, 1, "a copy whose record was lost")
-	restored.runCommandLines(restore+" --confirm-bytes-kept --allow-shared-bytes", "backup --to "+restoredURL)
-	startCluster(t, localcluster.Options{Caches: 1}).runClientCommand("restore", "--bucket", "preview", "--from", restoredURL).requireFailure(t, 1, "a copy whose record was lost")
-}
-
-// startClusterWithUnfinishedRestores returns an empty cluster in which two overlapping restores of clips have failed.
-func startClusterWithUnfinishedRestores(t *testing.T) (_ *testCluster, directory string) {
-	cluster, directory := startClusterBesideBackup(t)
-	restoreBucket := func(targetBucket string, intercept func(*wire.Import) error) error {
-		_, err := backupclient.RestoreBucket(newContext(t), repository.Directory(directory), backupclient.BucketOptions{
-			RestoreOptions: backupclient.RestoreOptions{Admin: cluster.admin, Loader: cluster.connectLoader(intercept), Progress: io.Discard},
-			Bucket:         backupBucket, TargetBucket: targetBucket, Import: importer.Config{TemporaryDirectory: t.TempDir()},
-		})
-		return err
-	}
-	// The copy starts after the first check of the original's restore, and has loaded nothing by its second.
-	err := restoreBucket(backupBucket, callBeforeFirstImport(func() {
-		assert.ErrorContains(t, restoreBucket("preview", callBeforeFirstRecords(func() error { return errInterrupted })), errInterrupted.Error())
-	}))
-	require.ErrorContains(t, err, "the same bytes as bucket preview")
-	require.ErrorContains(t, err, "later restores count bucket clips as an unfinished copy")
-	return cluster, directory
-}
-
-func TestConcurrentBucketRestoresShareNoBytes(t *testing.T) {
-	t.Parallel()
-	cluster, _ := startClusterWithUnfinishedRestores(t)
-	cluster.requireKeys()
-}
-
-func TestKnownBugRefusedBucketRestoreCountsAsACopy(t *testing.T) {
-	t.Parallel()
-	cluster, directory := startClusterWithUnfinishedRestores(t)
-	restore := "restore --bucket clips --as preview --resume --from file://" + directory
-	cluster.runClientCommand(strings.Fields(restore)...).requireFailure(t, 1, "the same bytes as bucket clips")
-	cluster.runCommandLines(restore + " --allow-shared-bytes")
-}
-
-func TestKnownBugRestoredClusterRefusesABucketRestoreThatSharesNoBytes(t *testing.T) {
-	t.Parallel()
-	cluster, directory := startClusterBesideBackup(t)
-	cluster.runCommandLines("restore --from file://"+directory, "delete clips/a")
-	cluster.runClientCommand("restore", "--bucket", "clips", "--from", "file://"+directory).requireFailure(t, 1, "a copy whose record was lost")
+	restored.requireRefusal(restore+" --confirm-bytes-kept", "the same bytes as bucket preview")
+	restored.runCommandLines(restore + " --confirm-bytes-kept --allow-shared-bytes")
 }
 
 func TestRestoredBucketHasNoEnqueuedLocationsOfTheOriginal(t *testing.T) {
@@ -207,21 +151,4 @@ func TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord(t *testing.T) {
 	restored := startCluster(t, localcluster.Options{Caches: 1})
 	restored.runCommandLines("restore --from "+laterURL, restore+" --confirm-bytes-kept")
 	require.Equal(t, []string{"unrelated"}, restored.listGarbageLocations())
-}
-
-func TestKnownBugBucketRestoreMissesACopyThatAnEarlierReleaseHasMade(t *testing.T) {
-	t.Parallel()
-	previousPath, err := release.Build(t.Context(), clusterversion.V5, t.TempDir())
-	require.NoError(t, err)
-	cluster, url := startCluster(t, localcluster.Options{Binary: previousPath, Caches: 1}), "file://"+t.TempDir()
-	cluster.runCommandLines("put clips/a --location blob", "backup --to "+url, "delete clips/a")
-	output, err := exec.CommandContext(newContext(t), previousPath, "restore", "--from", url, "--bucket", "clips", "--as", "preview",
-		"--endpoint", cluster.Endpoints()[0], "--certs-dir", cluster.CertificateDirectory()).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	for _, machine := range cluster.groupIntoMachines() {
-		cluster.installBinary(machine, binaryPath)
-	}
-	cluster.runCommandLines("upgrade finalize", "restore --bucket clips --confirm-bytes-kept --from "+url, "delete preview/a --enqueue-previous")
-	cluster.requireKeys("a")
-	require.Equal(t, []string{"blob"}, cluster.listGarbageLocations())
 }

@@ -351,7 +351,7 @@ func TestBulkWritesNeedVersion6(t *testing.T) {
 	c.runClientCommand(strings.Fields(restore + "plain --as copy")...).requireSuccess(t)
 	c.runClientCommand(strings.Fields(restore+"located")...).requireFailure(t, 1, "--confirm-bytes-kept")
 	commandLines := []string{
-		"versions import " + writeInput(t, formatHistory(backupBucket)), "import-unproven " + writeUnprovenPuts(t, "k"),
+		"versions import --confirm-first-import " + writeInput(t, formatHistory(backupBucket)), "import-unproven " + writeUnprovenPuts(t, "k"),
 		restore + "queued --confirm-bytes-kept",
 		restore + "marked --as marked-copy --confirm-bytes-kept", restore + "attached --as attached-copy --confirm-bytes-kept",
 	}

@@ -570,8 +570,8 @@ type BackupPart struct {
 	LacksHistories bool `protobuf:"varint,40,opt,name=lacks_histories,json=lacksHistories,proto3" json:"lacks_histories,omitempty"`
 	// From range version 6 on, the range's records of restored copies, for the buckets in the span.
 	Copies []*BucketCopy `protobuf:"bytes,41,rep,name=copies,proto3" json:"copies,omitempty"`
-	// The range may have lost such records, in a restore, a recovery or a full import history.
-	MayLackCopies bool `protobuf:"varint,42,opt,name=may_lack_copies,json=mayLackCopies,proto3" json:"may_lack_copies,omitempty"`
+	// No copy lacks its record. An earlier release has written none, and a restore, a recovery or a full import history loses them.
+	HasAllCopies  bool `protobuf:"varint,43,opt,name=has_all_copies,json=hasAllCopies,proto3" json:"has_all_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,9 +767,9 @@ func (x *BackupPart) GetCopies() []*BucketCopy {
 	return nil
 }
 
-func (x *BackupPart) GetMayLackCopies() bool {
+func (x *BackupPart) GetHasAllCopies() bool {
 	if x != nil {
-		return x.MayLackCopies
+		return x.HasAllCopies
 	}
 	return false
 }
@@ -1027,7 +1027,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x04file\x18\x03 \x01(\v2\x15.zephyr.v1.BackupFileR\x04file\"p\n" +
 	"\x0eBackupProgress\x125\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x19.zephyr.v1.BackupManifestR\bmanifest\x12'\n" +
-	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xe3\a\n" +
+	"\x0fprevious_number\x18\x02 \x01(\rR\x0epreviousNumber\"\xf8\a\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -1057,8 +1057,8 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rhistory_count\x18\x12 \x01(\x04R\fhistoryCount\x126\n" +
 	"\x17attachment_record_count\x18\x1f \x01(\x04R\x15attachmentRecordCount\x12'\n" +
 	"\x0flacks_histories\x18( \x01(\bR\x0elacksHistories\x12-\n" +
-	"\x06copies\x18) \x03(\v2\x15.zephyr.v1.BucketCopyR\x06copies\x12&\n" +
-	"\x0fmay_lack_copies\x18* \x01(\bR\rmayLackCopies\"G\n" +
+	"\x06copies\x18) \x03(\v2\x15.zephyr.v1.BucketCopyR\x06copies\x12$\n" +
+	"\x0ehas_all_copies\x18+ \x01(\bR\fhasAllCopiesJ\x04\b*\x10+R\x0fmay_lack_copies\"G\n" +
 	"\n" +
 	"BucketCopy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12!\n" +

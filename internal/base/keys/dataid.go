@@ -21,3 +21,13 @@ func GetDataID(modifiedUnixNanoseconds int64, body []byte) DataID {
 	_ = object.UnmarshalVT(body) // The fields of a damaged body still give equal IDs for equal bodies.
 	return DataID(fmt.Sprintf("%d %d %x", modifiedUnixNanoseconds, object.Size, object.Checksum))
 }
+
+// GetRecordLocation returns the location of a stored object, noncurrent version, attachment or garbage entry, and nil for any other record.
+func GetRecordLocation(recordKey, value []byte) []byte {
+	keyspace := FindKeyspace(recordKey)
+	_, suffix := keyspace.DecodeKey(recordKey)
+	if keyspace == Changes || keyspace == History && suffix[0] != HistoryVersionKind || keyspace == Attachments && suffix[0] != AttachmentNameKind {
+		return nil
+	}
+	return GetLocation(value)
+}

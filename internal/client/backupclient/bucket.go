@@ -66,7 +66,15 @@ type bucketRestorer struct {
 	otherBuckets []string
 	// backupCopies is the result of readBackupCopies.
 	backupCopies bucketCopies
+	// locations is built by the first search. hasSearchedAllBuckets keeps a later check from repeating that search.
+	locations             *importer.LocationIndex
+	hasSearchedAllBuckets bool
+	// claim is the run of claimTarget, or nil.
+	claim *wire.ImportRun
 }
+
+// restoredInputPrefix and the name of a bucket are the input ID of the span that markTargetAsRestored records.
+const restoredInputPrefix = "restore of "
 
 // errStopped ends a visit early.
 var errStopped = errors.New("the visitor has stopped")
@@ -113,8 +121,14 @@ func RestoreBucket(ctx context.Context, files repository.Repository, options Buc
 	if r.attachments, err = importer.NewWriteJob(r.Import); err != nil {
 		return nil, err
 	}
-	defer r.attachments.Close()
+	defer r.closeTemporaryFiles()
 	return &r.result, r.restore(ctx)
+}
+
+func (r *bucketRestorer) closeTemporaryFiles() {
+	if r.attachments.Close(); r.locations != nil {
+		r.locations.Close()
+	}
 }
 
 // restore reads each keyspace of the backup, which verifies its files, before the first change.
@@ -136,13 +150,16 @@ func (r *bucketRestorer) restore(ctx context.Context) error {
 	} else if err == nil {
 		err = r.restoreObjects(ctx, config)
 	}
+	if err == nil {
+		err = r.checkNoConcurrentRestoreSharesBytes(ctx)
+	}
 	if err != nil {
 		return err
 	}
 	return r.countReclaimedGarbage(ctx)
 }
 
-// checkLoad is the last step before the first change.
+// checkLoad is the last step before the import opens its span.
 func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) error {
 	if len(plan.Skipped) > 0 && !r.Resumes {
 		return errEmptiedSinceEarlierRun
@@ -150,8 +167,19 @@ func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) erro
 	if err := r.checkBytesAreNotShared(ctx, "nothing was changed"); err != nil {
 		return err
 	}
-	if err := r.checkBytesAreKept(ctx, plan); err != nil || r.attachments.WriteCount == 0 {
+	if err := r.checkBytesAreKept(ctx, plan); err != nil {
 		return err
+	}
+	if err := r.prepareAttachments(ctx, plan); err != nil {
+		return err
+	}
+	return r.claimTarget(ctx)
+}
+
+// prepareAttachments returns an error if the restore of the attachments could undo a delete.
+func (r *bucketRestorer) prepareAttachments(ctx context.Context, plan importer.Plan) error {
+	if r.attachments.WriteCount == 0 {
+		return nil
 	}
 	if err := r.attachments.Prepare(ctx, "restoring the attachments of a bucket", plan.Run); err != nil {
 		return err
@@ -169,11 +197,14 @@ func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) erro
 
 // prepareLoad precedes the first object or version.
 func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) error {
-	if err := r.recordCopies(ctx); err != nil {
+	if err := r.verifyClaim(ctx); err != nil {
 		return err
 	}
-	// The span is open and the copy is recorded, so of two concurrent restores at least one now sees the other.
-	if err := r.checkBytesAreNotShared(ctx, "nothing was loaded, but later restores count bucket "+r.TargetBucket+" as an unfinished copy"); err != nil {
+	// A concurrent backup may have read the start of the target already.
+	if err := r.recordCopies(ctx, getBucketSpan(r.TargetBucket, keys.Objects)); err != nil {
+		return err
+	}
+	if err := r.recordUnknownOrigin(ctx); err != nil {
 		return err
 	}
 	if err := r.markTargetAsRestored(ctx); err != nil {
@@ -184,16 +215,18 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 			return err
 		}
 	}
-	if r.attachments.WriteCount == 0 {
-		return nil
+	if r.attachments.WriteCount > 0 {
+		if err := r.restoreAttachments(ctx, plan); err != nil {
+			return err
+		}
 	}
-	return r.restoreAttachments(ctx, plan)
+	return r.releaseClaim(ctx)
 }
 
 // markTargetAsRestored records a span for the whole target, which `versions import` then refuses: the backup
 // lacks the spans of earlier imports, and clients may have emptied those.
 func (r *bucketRestorer) markTargetAsRestored(ctx context.Context) error {
-	return r.markSpan(ctx, "restore of "+r.TargetBucket, getBucketSpan(r.TargetBucket, keys.Objects))
+	return r.markSpan(ctx, restoredInputPrefix+r.TargetBucket, getBucketSpan(r.TargetBucket, keys.Objects))
 }
 
 // markSpan records span as loaded for inputID, which no run loads.

@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"connectrpc.com/connect"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
@@ -22,10 +21,12 @@ import (
 // maxClockOffset covers the difference between the clock of a backup's command and that of a store.
 const maxClockOffset = 30 * time.Second
 
+func (r *bucketRestorer) needsUnsharedBytes() bool { return r.hasLocations && !r.AllowsSharedBytes }
+
 // checkBytesAreNotShared refuses the restore if the original or another copy may have its locations in this cluster.
 // outcome tells the operator what the command has changed by then.
 func (r *bucketRestorer) checkBytesAreNotShared(ctx context.Context, outcome string) error {
-	if !r.hasLocations || r.AllowsSharedBytes {
+	if !r.needsUnsharedBytes() {
 		return nil
 	}
 	copies, err := r.readCopies(ctx)
@@ -33,22 +34,37 @@ func (r *bucketRestorer) checkBytesAreNotShared(ctx context.Context, outcome str
 		return err
 	}
 	sharingBucket, err := r.findSharingBucket(ctx, copies.buckets)
-	if err == nil && sharingBucket == "" && r.TargetBucket != r.Bucket { // An earlier release has recorded no copy.
-		err = adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
-			response, err := r.Admin.LocateKey(ctx, connect.NewRequest(importer.NewLocateKeyRequest(keys.Encode(r.TargetBucket, ""))))
-			if err == nil && response.Msg.ClusterId == r.manifest.ClusterId {
-				sharingBucket = r.Bucket
-			}
-			return err
-		})
+	if err == nil && sharingBucket == "" && copies.mayBeIncomplete && !r.hasSearchedAllBuckets {
+		sharingBucket, err = r.searchAllBuckets(ctx)
+		r.hasSearchedAllBuckets = true
 	}
-	if err != nil || sharingBucket == "" && !copies.mayBeIncomplete {
+	switch {
+	case errors.Is(err, errRangeIsRestoring):
+		return r.newSharedBytesError("may refer to the same bytes as a copy that the unfinished restore of a cell or of the cluster has yet to load", outcome)
+	case err == nil && sharingBucket != "":
+		return r.newSharedBytesError("would refer to the same bytes as bucket "+sharingBucket+" and its other copies", outcome)
+	}
+	return err
+}
+
+// checkNoConcurrentRestoreSharesBytes follows the load. Without a record that links two buckets, only their locations do,
+// and the restore that ends last sees those of the other.
+func (r *bucketRestorer) checkNoConcurrentRestoreSharesBytes(ctx context.Context) error {
+	if !r.needsUnsharedBytes() {
+		return nil
+	}
+	copies, err := r.readCopies(ctx)
+	if err != nil || !copies.mayBeIncomplete {
 		return err
 	}
-	reason := fmt.Sprintf("would refer to the same bytes as bucket %s and its other copies", sharingBucket)
-	if sharingBucket == "" {
-		reason = "may refer to the same bytes as a copy whose record was lost in a restore, a recovery, a full import history or a partial backup"
+	sharingBucket, err := r.searchRestoredBuckets(ctx)
+	if err != nil || sharingBucket == "" {
+		return err
 	}
+	return r.newSharedBytesError("refers to the same bytes as bucket "+sharingBucket+", which another restore has loaded", "it is loaded, so delete one of them without enqueue_previous")
+}
+
+func (r *bucketRestorer) newSharedBytesError(reason, outcome string) error {
 	return fmt.Errorf("bucket %s %s, so a write with enqueue_previous in one would free the bytes of the others; %s; "+
 		"--allow-shared-bytes confirms that no such write will be made, which rules out the S3 gateway if a copy exists", r.TargetBucket, reason, outcome)
 }
@@ -60,10 +76,13 @@ func (r *bucketRestorer) checkBytesAreKept(ctx context.Context, plan importer.Pl
 		return err
 	}
 	var reason string
-	if r.otherBuckets = copies.buckets; copies.mayBeIncomplete && r.hasLocations {
-		if r.otherBuckets, err = r.addBucketsWithSharedGarbage(ctx, copies.buckets); err != nil {
+	mayHaveUnknownCopy := copies.mayBeIncomplete && r.hasLocations
+	if r.otherBuckets = copies.buckets; mayHaveUnknownCopy {
+		foundBuckets, err := r.searchGarbage(ctx)
+		if err != nil {
 			return err
 		}
+		r.otherBuckets = slices.Compact(slices.Sorted(slices.Values(append(foundBuckets, copies.buckets...))))
 	}
 	for _, bucket := range append([]string{r.TargetBucket}, r.otherBuckets...) {
 		garbage, err := r.countGarbage(ctx, bucket, plan, time.Time{})
@@ -92,8 +111,16 @@ func (r *bucketRestorer) checkBytesAreKept(ctx context.Context, plan importer.Pl
 			return err
 		}
 	}
-	if reason == "" || r.AreBytesKept {
-		return nil
+	if reason == "" && mayHaveUnknownCopy && !r.AreBytesKept { // A copy that was deleted and collected has left no trace.
+		err = r.Loader.VisitRanges(ctx, userStart, userEnd, func(target *wire.ImportTarget) error {
+			if reason == "" && r.mayHaveCollected(target) {
+				reason = fmt.Sprintf("since the backup began, a collector may have freed the bytes of a copy without a record in range %d", target.Range.RangeId)
+			}
+			return nil
+		})
+	}
+	if err != nil || reason == "" || r.AreBytesKept {
+		return err
 	}
 	return fmt.Errorf("%s; nothing was changed; --confirm-bytes-kept confirms that the bytes exist, and that the collectors are stopped "+
 		"or have a min_age above the age of the backup until the restore has succeeded", reason)

@@ -4,10 +4,14 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
@@ -20,7 +24,7 @@ type bucketCopies struct {
 	// buckets has that bucket and its direct and indirect copies, and records has the links between them.
 	buckets []string
 	records []*zephyrv1.BucketCopy
-	// mayBeIncomplete means that the record of a copy may have been lost.
+	// mayBeIncomplete means that a copy may have no record.
 	mayBeIncomplete bool
 }
 
@@ -46,12 +50,12 @@ func (c *bucketCopies) addRecords(bucket string, records []*zephyrv1.BucketCopy,
 func (r *bucketRestorer) readBackupCopies(ctx context.Context) (bucketCopies, error) {
 	copies := bucketCopies{buckets: []string{r.Bucket}}
 	for _, part := range r.parts {
-		copies.addRecords(r.Bucket, part.Copies, false)
+		copies.addRecords(r.Bucket, part.Copies, !part.HasAllCopies)
 	}
 	err := copies.followRecords(func(bucket string) error {
 		hasPart := false
 		err := backup.VisitManifest(ctx, r.files, r.manifest, encodeBounds(importhistory.GetCopySpan(bucket)), func(part *zephyrv1.BackupPart) error {
-			copies.addRecords(bucket, part.Copies, part.MayLackCopies)
+			copies.addRecords(bucket, part.Copies, !part.HasAllCopies)
 			hasPart = true
 			return nil
 		})
@@ -68,7 +72,7 @@ func (r *bucketRestorer) readCopies(ctx context.Context) (bucketCopies, error) {
 		span := importhistory.GetCopySpan(bucket)
 		return r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
 			history := target.ImportHistory
-			copies.addRecords(bucket, importhistory.ListCopies(history, span), importhistory.MayLackCopies(history, target.Range.Generation))
+			copies.addRecords(bucket, importhistory.ListCopies(history, span), importhistory.MayLackCopies(history, target.Range))
 			return nil
 		})
 	})
@@ -76,8 +80,8 @@ func (r *bucketRestorer) readCopies(ctx context.Context) (bucketCopies, error) {
 	return copies, err
 }
 
-// recordCopies lets a later restore of the target, or of any of r.backupCopies, find all the others.
-func (r *bucketRestorer) recordCopies(ctx context.Context) error {
+// recordCopies lets a later restore of the target, or of any of r.backupCopies, find all the others. targetSpan is that of the target's own records.
+func (r *bucketRestorer) recordCopies(ctx context.Context, targetSpan storage.Span) error {
 	records := slices.Clone(r.backupCopies.records)
 	if r.TargetBucket != r.Bucket {
 		records = append(records, &zephyrv1.BucketCopy{Bucket: r.Bucket, OtherBucket: r.TargetBucket})
@@ -85,8 +89,8 @@ func (r *bucketRestorer) recordCopies(ctx context.Context) error {
 	for _, record := range records {
 		for _, pair := range [][2]string{{record.Bucket, record.OtherBucket}, {record.OtherBucket, record.Bucket}} {
 			span := importhistory.GetCopySpan(pair[0])
-			if pair[0] == r.TargetBucket { // A concurrent backup may have read the start of the target already.
-				span = getBucketSpan(pair[0], keys.Objects)
+			if pair[0] == r.TargetBucket {
+				span = targetSpan
 			}
 			if err := r.markSpan(ctx, importhistory.CopyInputPrefix+pair[1], span); err != nil {
 				return err
@@ -96,14 +100,36 @@ func (r *bucketRestorer) recordCopies(ctx context.Context) error {
 	return nil
 }
 
-// findSharingBucket returns the first of buckets that has a key or an unfinished import, or "".
+// recordUnknownOrigin makes later restores search the cluster, if the target may be a copy of a bucket that no record names.
+// The cluster of the backup needs no mark: the records of that bucket lead to the range that has lost its own.
+func (r *bucketRestorer) recordUnknownOrigin(ctx context.Context) error {
+	if !r.hasLocations || !r.backupCopies.mayBeIncomplete {
+		return nil
+	}
+	if isOwnBackup, err := r.isBackupOfThisCluster(ctx); err != nil || isOwnBackup {
+		return err
+	}
+	return r.markRangesAsLackingCopies(ctx)
+}
+
+func (r *bucketRestorer) isBackupOfThisCluster(ctx context.Context) (isOwnBackup bool, _ error) {
+	err := adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
+		response, err := r.Admin.LocateKey(ctx, connect.NewRequest(importer.NewLocateKeyRequest(keys.Encode(r.TargetBucket, ""))))
+		isOwnBackup = err == nil && response.Msg.ClusterId == r.manifest.ClusterId
+		return err
+	})
+	return isOwnBackup, err
+}
+
+// findSharingBucket returns the first of buckets that has a key, a claim or an unfinished import, or "".
 func (r *bucketRestorer) findSharingBucket(ctx context.Context, buckets []string) (string, error) {
 	for _, bucket := range buckets {
-		// The open spans are read first, because an import has keys by the time that it closes its span.
+		// A restore opens its span before it releases its claim in the first range, and has keys by the time that it closes its span.
 		span, isOpen := getBucketSpan(bucket, keys.Objects), false
 		err := r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
 			isOpen = isOpen || slices.ContainsFunc(target.ImportHistory.GetSpans(), func(record *wire.LoadedSpan) bool {
-				return record.Kind == importhistory.Open && span.Overlaps(storage.Span{Start: record.StartKey, End: record.EndKey})
+				return record.Kind == importhistory.Open && string(record.Run.InputId) != unprovenInputID &&
+					span.Overlaps(storage.Span{Start: record.StartKey, End: record.EndKey})
 			})
 			return nil
 		})

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,14 +14,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
-	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // maxPendingEntries bounds the garbage entries that wait for their acknowledgement.
 const maxPendingEntries = 1000
-
-// maxComparedEntries bounds the garbage entries that addBucketsWithSharedGarbage compares in one pass over the backup.
-const maxComparedEntries = 1 << 20
 
 // garbageCount describes entries of the garbage queue.
 type garbageCount struct {
@@ -72,54 +66,6 @@ func (r *bucketRestorer) removeSharedGarbage(ctx context.Context, bucket string,
 		return err
 	}
 	return r.acknowledgeGarbage(ctx, entries)
-}
-
-// addBucketsWithSharedGarbage returns buckets and each bucket, except the target, whose garbage has the key and the location
-// of a version of the backup. It reads the garbage queue of the whole cluster.
-func (r *bucketRestorer) addBucketsWithSharedGarbage(ctx context.Context, buckets []string) ([]string, error) {
-	type garbageEntry struct {
-		bucket string
-		id     keys.DataID
-	}
-	isSharing, entriesByKey, entryCount := map[string]bool{}, map[string][]garbageEntry{}, 0
-	for _, bucket := range buckets {
-		isSharing[bucket] = true
-	}
-	compareEntries := func() error {
-		for history, err := range r.listHistories(ctx) {
-			if err != nil {
-				return err
-			}
-			for _, entry := range entriesByKey[history.key] {
-				if history.hasData(entry.id) {
-					isSharing[entry.bucket] = true
-				}
-			}
-		}
-		entriesByKey, entryCount = map[string][]garbageEntry{}, 0
-		return nil
-	}
-	span := storage.Span{Start: keys.Garbage.GetBound([]byte(keys.UserStart)), End: keys.Garbage.GetBound([]byte(keys.UserEnd))}
-	err := r.Loader.VisitRecords(ctx, span, func(garbageKey, garbageValue []byte) error {
-		bucket, key := keys.Decode(keys.GetOwnerKey(garbageKey))
-		value, _ := keys.DecodeGarbageValue(garbageValue)
-		location := keys.GetLocation(value)
-		if len(location) == 0 || string(bucket) == r.TargetBucket || isSharing[string(bucket)] {
-			return nil
-		}
-		entriesByKey[string(key)] = append(entriesByKey[string(key)], garbageEntry{string(bucket), keys.NewDataID(location)})
-		if entryCount++; entryCount < maxComparedEntries {
-			return nil
-		}
-		return compareEntries()
-	})
-	if err == nil && entryCount > 0 {
-		err = compareEntries()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("search the garbage queue for copies of bucket %s: %w", r.Bucket, err)
-	}
-	return slices.Sorted(maps.Keys(isSharing)), nil
 }
 
 // visitGarbage calls visit for the entries of bucket that have the key and the location of a version or attachment that plan

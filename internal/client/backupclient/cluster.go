@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
@@ -151,6 +152,8 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	request.Cell, request.ReleaseVersion = listed.GetCell(), uint32(clusterversion.Latest)
+	request = proto.CloneOf(request)
+	request.Previous = backup.OmitCopies(request.Previous)
 	var response *connect.Response[zephyrv1.ExportPartResponse]
 	err := adminclient.CallWithRetries(ctx, c.Timeout, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, c.Timeout/minAttemptCount)

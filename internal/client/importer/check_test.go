@@ -28,15 +28,19 @@ type machineNetwork struct {
 
 // newMachineNetwork stores an object without fields under each BUCKET/KEY of names.
 func newMachineNetwork(t *testing.T, names ...string) *machineNetwork {
+	var batch storage.Batch
+	for _, name := range names {
+		batch.Set(encodeName(name), keys.AppendValue(nil, 5, 6, nil))
+	}
+	return newBatchNetwork(t, batch)
+}
+
+func newBatchNetwork(t *testing.T, batch storage.Batch) *machineNetwork {
 	engine, err := lsm.Open(storage.Options{FS: vfs.NewMem(), Directory: "state", IsDeterministic: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	machine, err := apply.New(engine)
 	require.NoError(t, err)
-	var batch storage.Batch
-	for _, name := range names {
-		batch.Set(encodeName(name), keys.AppendValue(nil, 5, 6, nil))
-	}
 	require.NoError(t, engine.Commit(batch))
 	return &machineNetwork{t: t, machine: machine}
 }
@@ -50,9 +54,10 @@ func (n *machineNetwork) FindLeader(context.Context, []byte) (uint64, *wire.Memb
 func (n *machineNetwork) StartCall(store *wire.Member, request *wire.StoreRequest) func() *wire.Message {
 	n.callCount++
 	prepare := request.GetPrepareImport()
-	records, end, err := n.machine.ReadSpans(storage.Span{Start: prepare.Key, End: []byte(keys.UserEnd)}, prepare.ReadBounds, 1000)
+	spanEnd := []byte(keys.FindKeyspace(prepare.Key).End)
+	records, end, err := n.machine.ReadSpans(storage.Span{Start: prepare.Key, End: spanEnd}, prepare.ReadBounds, 1000)
 	require.NoError(n.t, err)
-	target := &wire.ImportTarget{Stores: []*wire.Member{store}, ReadRecords: records, ReadEnd: end}
+	target := &wire.ImportTarget{Range: &wire.Descriptor{}, Stores: []*wire.Member{store}, SpanEnd: spanEnd, ReadRecords: records, ReadEnd: end}
 	return func() *wire.Message { return &wire.Message{Body: &wire.Message_ImportTarget{ImportTarget: target}} }
 }
 

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -17,13 +19,17 @@ var ErrNotDelegated = errors.New("the store cannot load the files")
 // Delegate has the leaders execute request, starting with that of the user key firstKey. It adds their records to loadedCount.
 func (l *Loader) Delegate(ctx context.Context, firstKey []byte, request *wire.LoadParts, loadedCount *atomic.Int64) error {
 	var resumeKey []byte
+	var parts []*zephyrv1.BackupPart
+	for _, part := range request.Parts {
+		parts = append(parts, backup.OmitCopies(part))
+	}
 	return l.retry(ctx, &resumeKey, func() error {
 		for len(firstKey) > 0 {
 			target, err := l.prepareImport(ctx, &wire.PrepareImport{Key: firstKey}, nil)
 			if err != nil {
 				return err
 			}
-			next := &wire.LoadParts{Location: request.Location, Parts: request.Parts, Run: request.Run, ResumeKey: resumeKey}
+			next := &wire.LoadParts{Location: request.Location, Parts: parts, Run: request.Run, ResumeKey: resumeKey}
 			minVersion := clusterversion.V5
 			if request.Run != nil {
 				minVersion = clusterversion.V6

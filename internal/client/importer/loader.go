@@ -165,11 +165,8 @@ func (l *Loader) VisitRanges(ctx context.Context, start, end []byte, visit func(
 func (l *Loader) VisitRecords(ctx context.Context, span storage.Span, visit func(key, value []byte) error) error {
 	var target *wire.ImportTarget
 	for !span.IsEmpty() {
-		err := l.retry(ctx, &span.Start, func() (err error) {
-			target, err = l.prepareImport(ctx, &wire.PrepareImport{Key: span.Start, ReadBounds: [][]byte{span.Start, span.End}}, target)
-			return err
-		})
-		if err != nil {
+		var err error
+		if target, err = l.readPage(ctx, span, target); err != nil {
 			return err
 		}
 		for key, value := range listRecords(target.ReadRecords) {
@@ -180,6 +177,16 @@ func (l *Loader) VisitRecords(ctx context.Context, span storage.Span, visit func
 		span.Start = target.ReadEnd
 	}
 	return nil
+}
+
+// readPage returns the first records of span, which is in one keyspace. previous may be nil, or a page of lower keys.
+func (l *Loader) readPage(ctx context.Context, span storage.Span, previous *wire.ImportTarget) (*wire.ImportTarget, error) {
+	page := previous
+	err := l.retry(ctx, &span.Start, func() (err error) {
+		page, err = l.prepareImport(ctx, &wire.PrepareImport{Key: span.Start, ReadBounds: [][]byte{span.Start, span.End}}, page)
+		return err
+	})
+	return page, err
 }
 
 // retry repeats attempt until it has failed for l.Timeout without advancing *resumeKey.

@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // recordCursor reads the cluster's records of single keys in one keyspace. It reads a page from the key that it is asked
@@ -29,11 +30,8 @@ func (c *recordCursor) visitKey(ctx context.Context, key []byte, visit func(reco
 	}
 	for c.key = key; bytes.Compare(start, end) < 0; start = c.page.ReadEnd {
 		if bytes.Compare(start, c.page.GetReadEnd()) >= 0 {
-			err := c.loader.retry(ctx, &start, func() (err error) {
-				c.page, err = c.loader.prepareImport(ctx, &wire.PrepareImport{Key: start, ReadBounds: [][]byte{start, []byte(c.keyspace.End)}}, c.page)
-				return err
-			})
-			if err != nil {
+			var err error
+			if c.page, err = c.loader.readPage(ctx, storage.Span{Start: start, End: []byte(c.keyspace.End)}, c.page); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -32,6 +33,14 @@ type run struct {
 	samples []sample
 }
 
+// findOffset returns the offset of a record below start, or 0.
+func (r *run) findOffset(start []byte) int64 {
+	if index, _ := slices.BinarySearchFunc(r.samples, start, func(s sample, key []byte) int { return bytes.Compare(s.key, key) }); index > 0 {
+		return r.samples[index-1].offset
+	}
+	return 0
+}
+
 // sample locates a record in its run. Only its key and size decide whether a record is sampled, so the
 // samples of all runs do not depend on the order of the input.
 type sample struct {
@@ -46,6 +55,8 @@ type sortedRuns struct {
 	directory string
 	// mergeWidth runs of one level are merged into one of the next, which bounds a reader's memory.
 	mergeWidth int
+	// sampleBytes, unless it is 0, replaces sampleIntervalBytes. divide then does not apply.
+	sampleBytes uint64
 
 	mutex  sync.Mutex
 	levels [][]*run
@@ -94,7 +105,7 @@ func (s *sortedRuns) writeRun(level int, produce func(write func(encoded []byte)
 		return fmt.Errorf("sort the input: %w", err)
 	}
 	added := &run{file: file}
-	if err := errors.Join(os.Remove(file.Name()), added.fill(produce)); err != nil {
+	if err := errors.Join(os.Remove(file.Name()), added.fill(cmp.Or(s.sampleBytes, sampleIntervalBytes), produce)); err != nil {
 		return errors.Join(fmt.Errorf("sort the input: %w", err), file.Close())
 	}
 	merged := s.addToLevel(level, added)
@@ -118,14 +129,14 @@ func (s *sortedRuns) addToLevel(level int, added *run) (complete []*run) {
 	return complete
 }
 
-func (r *run) fill(produce func(write func(encoded []byte) error) error) error {
+func (r *run) fill(sampleBytes uint64, produce func(write func(encoded []byte) error) error) error {
 	output := bufio.NewWriterSize(r.file, runBufferBytes)
 	err := produce(func(encoded []byte) error {
 		var next record
 		if next.decode(encoded); r.size == 0 {
 			r.span.Start = bytes.Clone(next.key)
 		}
-		if keys.Hash(next.key)%sampleIntervalBytes < uint64(len(next.key)+len(next.body)) {
+		if keys.Hash(next.key)%sampleBytes < uint64(len(next.key)+len(next.body)) {
 			r.samples = append(r.samples, sample{bytes.Clone(next.key), r.size})
 		}
 		r.size, r.span.End = r.size+int64(len(encoded)), append(append(r.span.End[:0], next.key...), 0)
@@ -200,16 +211,48 @@ type runReader struct {
 }
 
 // seek returns a reader at the first record of r from start on.
-func (r *run) seek(start []byte) (reader *runReader, err error) {
-	var offset int64
-	if index, _ := slices.BinarySearchFunc(r.samples, start, func(s sample, key []byte) int { return bytes.Compare(s.key, key) }); index > 0 {
-		offset = r.samples[index-1].offset
+func (r *run) seek(start []byte) (*runReader, error) {
+	reader := &runReader{input: bufio.NewReaderSize(nil, runBufferBytes)}
+	return reader, reader.seek(r, start)
+}
+
+func (r *runReader) seek(source *run, start []byte) error {
+	offset := source.findOffset(start)
+	r.input.Reset(io.NewSectionReader(source.file, offset, source.size-offset))
+	r.encoded = nil
+	if err := r.readNext(); err != nil {
+		return err
 	}
-	reader = &runReader{input: bufio.NewReaderSize(io.NewSectionReader(r.file, offset, r.size-offset), runBufferBytes)}
-	for err = reader.readNext(); err == nil && reader.key != nil && bytes.Compare(reader.key, start) < 0; {
-		err = reader.readNext()
+	return r.skipBelow(start)
+}
+
+func (r *runReader) skipBelow(start []byte) (err error) {
+	for err == nil && r.key != nil && bytes.Compare(r.key, start) < 0 {
+		err = r.readNext()
 	}
-	return reader, err
+	return err
+}
+
+// runCursor looks keys up in a run. Ascending keys that are close to each other cost no seek.
+type runCursor struct {
+	run *run
+	// reader, unless it is nil, is at the first record from start on.
+	reader *runReader
+	start  []byte
+}
+
+// findNextKey returns the first key from start on, or nil. It retains start, and its result is valid until the next call.
+func (c *runCursor) findNextKey(start []byte) (key []byte, err error) {
+	switch {
+	case c.reader == nil:
+		c.reader, err = c.run.seek(start)
+	case bytes.Compare(start, c.start) < 0 || c.run.findOffset(start) > c.run.findOffset(c.start):
+		err = c.reader.seek(c.run, start)
+	default:
+		err = c.reader.skipBelow(start)
+	}
+	c.start = start
+	return c.reader.key, err
 }
 
 func (r *runReader) readNext() error {

@@ -38,6 +38,18 @@ func checkKeysAreNew(ctx context.Context, job *WriteJob) error {
 	})
 }
 
+// checkImportsAreRecorded returns an error if an earlier release may have imported a key of job. Once clients have emptied
+// such a key, nothing shows that.
+func checkImportsAreRecorded(job *WriteJob) error {
+	for index, history := range job.progress.histories {
+		if history.GetMayLackVersionImports() {
+			return fmt.Errorf("%s is in a range that an earlier release has written, whose imports of versions have left no record, so this run has written nothing; "+
+				"--confirm-first-import confirms that no earlier release has imported a version of this input", keys.Format(job.progress.rangeSpans[index].Start))
+		}
+	}
+	return nil
+}
+
 // checkNoImportHasOvertaken follows the opening of job's span, from which on the ranges record the removals of clients.
 // It returns an error if another input has opened a span with a key of job since checkKeysAreNew. A loaded span of job
 // proves that an earlier run has passed this check, and a later round that the operator has waived it.

@@ -25,6 +25,8 @@ type VersionsConfig struct {
 	Metadata zephyrv1connect.MetadataServiceClient
 	// AllowsUnorderedTimes accepts a line whose modified_at is later than that of the previous line of its key.
 	AllowsUnorderedTimes bool
+	// IsFirstImport is the operator's statement that no earlier release has imported a version of the input.
+	IsFirstImport bool
 }
 
 // VersionsResult counts the versions of the input, and its keys that a client has written.
@@ -56,7 +58,10 @@ func RunVersions(ctx context.Context, config VersionsConfig, inputs []Input) (re
 		return result, err
 	}
 	if !job.HasBegun() && !config.RecreatesDeleted {
-		if err := checkKeysAreNew(ctx, job); err != nil {
+		if err = checkKeysAreNew(ctx, job); err == nil && !config.IsFirstImport {
+			err = checkImportsAreRecorded(job)
+		}
+		if err != nil {
 			return result, err
 		}
 	}

@@ -59,7 +59,7 @@ func (b *Batch) Apply(
 	case command.GetImport().GetFiles() != nil:
 		outcome.IsImportRefused, err = b.applyImportedFiles(outcome.State, command)
 	case command.GetChange() != nil:
-		recordEarlierCollections(outcome.State, command)
+		recordUpgrade(outcome.State, command)
 		outcome.Children, err = b.applyChange(outcome.State, command.Change, absorbed)
 	case command.GetImport() != nil:
 		outcome.IsImportRefused, err = b.applyImportedRecords(outcome.State, command.Import)

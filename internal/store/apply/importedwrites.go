@@ -73,10 +73,18 @@ func (b *Batch) reclaimGarbage(revisions []uint64) {
 	}
 }
 
-// recordEarlierCollections takes the change to version 6 for an acknowledgement of garbage, because earlier ones have left no record.
-func recordEarlierCollections(state *wire.RangeState, change *wire.Command) {
-	if clusterversion.GetRangeVersion(state.Range) < clusterversion.V6 && clusterversion.GetRangeVersion(change.Change.Range) >= clusterversion.V6 &&
-		state.LastVersion > 0 && !routing.IsSystem(state.Range) {
-		state.ImportHistory = importhistory.AddCollection(state.ImportHistory, change.UnixNanoseconds)
+// recordUpgrade notes at the change to version 6 what earlier versions may have done without a record: acknowledge garbage,
+// restore a copy of a bucket, and from version 5 on import versions.
+func recordUpgrade(state *wire.RangeState, command *wire.Command) {
+	previous := clusterversion.GetRangeVersion(state.Range)
+	if previous >= clusterversion.V6 || clusterversion.GetRangeVersion(command.Change.Range) < clusterversion.V6 || routing.IsSystem(state.Range) {
+		return
+	}
+	if state.LastVersion > 0 {
+		state.ImportHistory = importhistory.AddCollection(state.ImportHistory, command.UnixNanoseconds)
+	}
+	if command.Change.RecordsUpgrade {
+		added := &wire.ImportHistory{MayLackCopies: true, MayLackVersionImports: previous == clusterversion.V5 && state.LastVersion > 0}
+		state.ImportHistory = importhistory.Merge(state.ImportHistory, added)
 	}
 }

@@ -202,3 +202,28 @@ func TestRangeRecordsItsLastCollectionFromVersion6(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeRecordsWhatTheEarlierVersionHasNotRecorded(t *testing.T) {
+	for _, test := range []struct {
+		version                                          clusterversion.Version
+		lastVersion                                      uint64
+		recordsUpgrade, lacksCopies, lacksVersionImports bool
+	}{
+		{clusterversion.V4, 1, true, true, false},
+		{clusterversion.V5, 0, true, true, false},
+		{clusterversion.V5, 1, true, true, true},
+		{clusterversion.V5, 1, false, false, false},
+		{clusterversion.V6, 1, true, false, false},
+	} {
+		s := newStoreOfVersion(t, test.version)
+		s.states[1].LastVersion = test.lastVersion
+		next := s.states[1].Range.CloneVT()
+		next.StateMachineVersion = uint32(clusterversion.V6)
+		s.applyCommand(1, &wire.Command{Change: &wire.Change{BaseGeneration: next.Generation, Range: next, RecordsUpgrade: test.recordsUpgrade}})
+		stored, err := s.readStoredState(1)
+		require.NoError(t, err)
+		merged := importhistory.Merge(&wire.ImportHistory{}, stored.ImportHistory)
+		require.Equal(t, test.lacksCopies, merged.MayLackCopies, "%+v", test)
+		require.Equal(t, test.lacksVersionImports, merged.MayLackVersionImports, "%+v", test)
+	}
+}

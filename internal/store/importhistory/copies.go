@@ -5,6 +5,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -30,7 +31,8 @@ func ListCopies(history *wire.ImportHistory, span storage.Span) (copies []*zephy
 	return copies
 }
 
-// MayLackCopies reports whether the range with history and generation may have lost the record of a copy.
-func MayLackCopies(history *wire.ImportHistory, generation uint64) bool {
-	return routing.CountRecoveries(generation) > 0 || IsRestored(history) || history.GetIsTruncated()
+// MayLackCopies reports whether the range with history and descriptor d may have lost the record of a copy, or never had it.
+func MayLackCopies(history *wire.ImportHistory, d *wire.Descriptor) bool {
+	return clusterversion.GetRangeVersion(d) < clusterversion.V6 || history.GetMayLackCopies() ||
+		routing.CountRecoveries(d.Generation) > 0 || IsRestored(history) || history.GetIsTruncated()
 }

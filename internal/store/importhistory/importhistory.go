@@ -125,7 +125,7 @@ func AddEntry(history *wire.ImportHistory, load *wire.Import, span storage.Span)
 	if load.Run == nil {
 		return history
 	}
-	added := &wire.ImportHistory{Restore: load.Restore}
+	added := &wire.ImportHistory{Restore: load.Restore, MayLackCopies: load.MayLackCopies}
 	if load.FencesEarlierRuns {
 		if added.MinSequence = load.Run.Sequence; load.Run.DropsWholeInputs {
 			added.RestoreSequence = load.Run.Sequence
@@ -147,6 +147,7 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
 		MinSequence: max(a.MinSequence, b.MinSequence), Restore: mergeMarkers(a.Restore, b.Restore), IsTruncated: a.IsTruncated || b.IsTruncated,
 		RestoreSequence: max(a.RestoreSequence, b.RestoreSequence), CollectedUntilUnixNanoseconds: max(a.CollectedUntilUnixNanoseconds, b.CollectedUntilUnixNanoseconds),
+		MayLackCopies: a.MayLackCopies || b.MayLackCopies, MayLackVersionImports: a.MayLackVersionImports || b.MayLackVersionImports,
 	}
 	slices.SortStableFunc(merged.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(a.Run.Sequence, b.Run.Sequence) })
 	if slices.ContainsFunc(merged.Spans, func(record *wire.LoadedSpan) bool { return record.Run.DropsWholeInputs }) {
@@ -219,6 +220,7 @@ func Restrict(history *wire.ImportHistory, limits []storage.Span) *wire.ImportHi
 	}
 	restricted := &wire.ImportHistory{MinSequence: history.MinSequence, Restore: history.Restore, IsTruncated: history.IsTruncated, RestoreSequence: history.RestoreSequence}
 	restricted.CollectedUntilUnixNanoseconds = history.CollectedUntilUnixNanoseconds
+	restricted.MayLackCopies, restricted.MayLackVersionImports = history.MayLackCopies, history.MayLackVersionImports
 	for _, loaded := range history.Spans {
 		for _, limit := range limits {
 			if span := getSpan(loaded).Intersect(limit); !span.IsEmpty() {

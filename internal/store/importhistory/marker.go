@@ -8,3 +8,10 @@ func RefusesMarker(history *wire.ImportHistory, lastVersion uint64, load *wire.I
 	markerVersion := history.GetRestore().GetVersion()
 	return load.Restore != nil && !load.Restore.IsComplete && load.Restore.Version != markerVersion && lastVersion != markerVersion
 }
+
+// IsRestoreUnfinished reports whether the restore of a whole cluster may still load the range with history and lastVersion.
+func IsRestoreUnfinished(history *wire.ImportHistory, lastVersion uint64) bool {
+	// Releases before disk format 4 set neither RestoreSequence nor IsComplete, and only raise the counter at the end.
+	marker := history.GetRestore()
+	return marker != nil && (marker.Version == lastVersion || history.RestoreSequence != 0 && !marker.IsComplete)
+}

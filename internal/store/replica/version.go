@@ -29,6 +29,6 @@ func (l *Leader) raiseVersion() {
 	if r.isVersionOutdated() && l.CanPropose() && l.reconfiguration == nil && l.merge == nil && routing.IsSettled(r.GetDescriptor()) {
 		next := l.newDescriptor()
 		next.StateMachineVersion = r.env.ClusterVersion.Encode()
-		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
+		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next, RecordsUpgrade: r.env.ClusterVersion >= clusterversion.V6})
 	}
 }

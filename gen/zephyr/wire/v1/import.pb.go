@@ -423,7 +423,9 @@ type Import struct {
 	OpensRange bool `protobuf:"varint,13,opt,name=opens_range,json=opensRange,proto3" json:"opens_range,omitempty"`
 	// Deletes the keys of records. Without records, it removes all spans from the history before it adds marked_span.
 	// It needs run, and a range of version 6 that has a restoring_cell.
-	Clears        bool `protobuf:"varint,14,opt,name=clears,proto3" json:"clears,omitempty"`
+	Clears bool `protobuf:"varint,14,opt,name=clears,proto3" json:"clears,omitempty"`
+	// Sets ImportHistory.may_lack_copies. It needs run, and a range of version 6.
+	MayLackCopies bool `protobuf:"varint,15,opt,name=may_lack_copies,json=mayLackCopies,proto3" json:"may_lack_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *Import) GetClears() bool {
 	return false
 }
 
+func (x *Import) GetMayLackCopies() bool {
+	if x != nil {
+		return x.MayLackCopies
+	}
+	return false
+}
+
 // ImportRun identifies one execution of an import or a restore.
 type ImportRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -663,8 +672,13 @@ type ImportHistory struct {
 	RestoreSequence uint64 `protobuf:"varint,5,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
 	// At version 6, a time after the range's last acknowledgement of garbage or its upgrade, or 0. The objects of an earlier backup may have lost their bytes.
 	CollectedUntilUnixNanoseconds int64 `protobuf:"varint,30,opt,name=collected_until_unix_nanoseconds,json=collectedUntilUnixNanoseconds,proto3" json:"collected_until_unix_nanoseconds,omitempty"`
-	unknownFields                 protoimpl.UnknownFields
-	sizeCache                     protoimpl.SizeCache
+	// Buckets of the range may have restored copies without a record: it has had a version below 6, or the cluster has a bucket
+	// from a backup that may lack such records.
+	MayLackCopies bool `protobuf:"varint,31,opt,name=may_lack_copies,json=mayLackCopies,proto3" json:"may_lack_copies,omitempty"`
+	// The range has had writes at version 5, whose "zephyr versions import" has recorded no span.
+	MayLackVersionImports bool `protobuf:"varint,32,opt,name=may_lack_version_imports,json=mayLackVersionImports,proto3" json:"may_lack_version_imports,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ImportHistory) Reset() {
@@ -737,6 +751,20 @@ func (x *ImportHistory) GetCollectedUntilUnixNanoseconds() int64 {
 		return x.CollectedUntilUnixNanoseconds
 	}
 	return 0
+}
+
+func (x *ImportHistory) GetMayLackCopies() bool {
+	if x != nil {
+		return x.MayLackCopies
+	}
+	return false
+}
+
+func (x *ImportHistory) GetMayLackVersionImports() bool {
+	if x != nil {
+		return x.MayLackVersionImports
+	}
+	return false
 }
 
 // LoadedSpan is what a range knows about some stored keys of an import.
@@ -1232,7 +1260,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x19\n" +
-	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xb2\x04\n" +
+	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xda\x04\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1253,21 +1281,24 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x12ignores_truncation\x18\f \x01(\bR\x11ignoresTruncation\x12\x1f\n" +
 	"\vopens_range\x18\r \x01(\bR\n" +
 	"opensRange\x12\x16\n" +
-	"\x06clears\x18\x0e \x01(\bR\x06clears\"\xdd\x01\n" +
+	"\x06clears\x18\x0e \x01(\bR\x06clears\x12&\n" +
+	"\x0fmay_lack_copies\x18\x0f \x01(\bR\rmayLackCopies\"\xdd\x01\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
 	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\x12%\n" +
 	"\x0erestoring_cell\x18\x05 \x01(\rR\rrestoringCell\x12.\n" +
-	"\x13records_all_deletes\x18\x1e \x01(\bR\x11recordsAllDeletes\"\xb4\x02\n" +
+	"\x13records_all_deletes\x18\x1e \x01(\bR\x11recordsAllDeletes\"\x95\x03\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
 	"\arestore\x18\x03 \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12!\n" +
 	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12)\n" +
 	"\x10restore_sequence\x18\x05 \x01(\x04R\x0frestoreSequence\x12G\n" +
-	" collected_until_unix_nanoseconds\x18\x1e \x01(\x03R\x1dcollectedUntilUnixNanoseconds\"\xc2\x01\n" +
+	" collected_until_unix_nanoseconds\x18\x1e \x01(\x03R\x1dcollectedUntilUnixNanoseconds\x12&\n" +
+	"\x0fmay_lack_copies\x18\x1f \x01(\bR\rmayLackCopies\x127\n" +
+	"\x18may_lack_version_imports\x18  \x01(\bR\x15mayLackVersionImports\"\xc2\x01\n" +
 	"\n" +
 	"LoadedSpan\x12+\n" +
 	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +

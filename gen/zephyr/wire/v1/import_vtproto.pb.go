@@ -144,6 +144,7 @@ func (m *Import) CloneVT() *Import {
 	r.IgnoresTruncation = m.IgnoresTruncation
 	r.OpensRange = m.OpensRange
 	r.Clears = m.Clears
+	r.MayLackCopies = m.MayLackCopies
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -206,6 +207,8 @@ func (m *ImportHistory) CloneVT() *ImportHistory {
 	r.IsTruncated = m.IsTruncated
 	r.RestoreSequence = m.RestoreSequence
 	r.CollectedUntilUnixNanoseconds = m.CollectedUntilUnixNanoseconds
+	r.MayLackCopies = m.MayLackCopies
+	r.MayLackVersionImports = m.MayLackVersionImports
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*LoadedSpan, len(rhs))
 		for k, v := range rhs {
@@ -586,6 +589,9 @@ func (this *Import) EqualVT(that *Import) bool {
 	if this.Clears != that.Clears {
 		return false
 	}
+	if this.MayLackCopies != that.MayLackCopies {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -666,6 +672,12 @@ func (this *ImportHistory) EqualVT(that *ImportHistory) bool {
 		return false
 	}
 	if this.CollectedUntilUnixNanoseconds != that.CollectedUntilUnixNanoseconds {
+		return false
+	}
+	if this.MayLackCopies != that.MayLackCopies {
+		return false
+	}
+	if this.MayLackVersionImports != that.MayLackVersionImports {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1160,6 +1172,16 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayLackCopies {
+		i--
+		if m.MayLackCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Clears {
 		i--
 		if m.Clears {
@@ -1390,6 +1412,30 @@ func (m *ImportHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackVersionImports {
+		i--
+		if m.MayLackVersionImports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.MayLackCopies {
+		i--
+		if m.MayLackCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.CollectedUntilUnixNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CollectedUntilUnixNanoseconds))
@@ -2060,6 +2106,9 @@ func (m *Import) SizeVT() (n int) {
 	if m.Clears {
 		n += 2
 	}
+	if m.MayLackCopies {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2120,6 +2169,12 @@ func (m *ImportHistory) SizeVT() (n int) {
 	}
 	if m.CollectedUntilUnixNanoseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CollectedUntilUnixNanoseconds))
+	}
+	if m.MayLackCopies {
+		n += 3
+	}
+	if m.MayLackVersionImports {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3357,6 +3412,26 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Clears = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3737,6 +3812,46 @@ func (m *ImportHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackCopies = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackVersionImports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackVersionImports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5972,6 +6087,26 @@ func (m *Import) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Clears = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6349,6 +6484,46 @@ func (m *ImportHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackCopies = bool(v != 0)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackVersionImports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackVersionImports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,9 +126,11 @@ type Change struct {
 	// A split: the new ranges, in key order.
 	Children []*Descriptor `protobuf:"bytes,3,rep,name=children,proto3" json:"children,omitempty"`
 	// A merge: the frozen right neighbour.
-	Absorbed      *Descriptor `protobuf:"bytes,4,opt,name=absorbed,proto3" json:"absorbed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Absorbed *Descriptor `protobuf:"bytes,4,opt,name=absorbed,proto3" json:"absorbed,omitempty"`
+	// A change to version 6 adds to the import history which records the earlier version has not kept.
+	RecordsUpgrade bool `protobuf:"varint,5,opt,name=records_upgrade,json=recordsUpgrade,proto3" json:"records_upgrade,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -187,6 +189,13 @@ func (x *Change) GetAbsorbed() *Descriptor {
 		return x.Absorbed
 	}
 	return nil
+}
+
+func (x *Change) GetRecordsUpgrade() bool {
+	if x != nil {
+		return x.RecordsUpgrade
+	}
+	return false
 }
 
 // RangeState is a replica's state apart from its keys.
@@ -369,12 +378,13 @@ const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\x1arecords_locations_in_heads\x18\n" +
 	" \x01(\bR\x17recordsLocationsInHeads\x12.\n" +
 	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03J\x04\b\a\x10\n" +
-	"\"\xd3\x01\n" +
+	"\"\xfc\x01\n" +
 	"\x06Change\x12'\n" +
 	"\x0fbase_generation\x18\x01 \x01(\x04R\x0ebaseGeneration\x120\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +
 	"\bchildren\x18\x03 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\bchildren\x126\n" +
-	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\x9c\x02\n" +
+	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\x12'\n" +
+	"\x0frecords_upgrade\x18\x05 \x01(\bR\x0erecordsUpgrade\"\x9c\x02\n" +
 	"\n" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12)\n" +

@@ -57,6 +57,7 @@ func (m *Change) CloneVT() *Change {
 	r.BaseGeneration = m.BaseGeneration
 	r.Range = m.Range.CloneVT()
 	r.Absorbed = m.Absorbed.CloneVT()
+	r.RecordsUpgrade = m.RecordsUpgrade
 	if rhs := m.Children; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -219,6 +220,9 @@ func (this *Change) EqualVT(that *Change) bool {
 		}
 	}
 	if !this.Absorbed.EqualVT(that.Absorbed) {
+		return false
+	}
+	if this.RecordsUpgrade != that.RecordsUpgrade {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -428,6 +432,16 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordsUpgrade {
+		i--
+		if m.RecordsUpgrade {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Absorbed != nil {
 		size, err := m.Absorbed.MarshalToSizedBufferVT(dAtA[:i])
@@ -705,6 +719,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.Absorbed != nil {
 		l = m.Absorbed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecordsUpgrade {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1167,6 +1184,26 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1990,6 +2027,26 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsUpgrade", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
