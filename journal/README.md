@@ -276,6 +276,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A cell that large ranges overloaded evenly gave up none](bugs/even-overload-moves-nothing.md)
 - [The simulation's last pass over the garbage exceeded its timeout](bugs/final-garbage-pass-timeout.md)
 - [`upgrade finalize` ignored witnesses and caches that were down](bugs/finalize-ignores-departed-nodes.md)
+- [Deletes of finished keys, or of an abandoned import's, blocked an import for good](bugs/finished-keys-block-import.md)
 - [An upgrade out of order revoked witnesses within their leases](bugs/first-release-leases.md)
 - [A scenario assumed that a replay takes at most 500 ms](bugs/flaky-frozen-range-scenario.md)
 - [Tests that failed by chance](bugs/flaky-tests.md)

@@ -103,7 +103,8 @@ func (i *importer) handleImport(c call, l *leadership, load *wire.Import) {
 	switch d := l.replica.GetDescriptor(); {
 	case load.GetGeneration() != d.Generation || d.FrozenFor != nil:
 		i.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
-	case (load.Clears || load.MayLackCopies || load.Run.GetRecordsAllDeletes() || load.Restore.GetMayHaveHistories()) && clusterversion.GetRangeVersion(d) < clusterversion.V6:
+	case (load.Clears || load.MayLackCopies || load.Run.GetRecordsAllDeletes() || load.Run.GetLimitsDeletesByInput() || load.Restore.GetMayHaveHistories()) &&
+		clusterversion.GetRangeVersion(d) < clusterversion.V6:
 		c.Reply(rpc.WrapError(clusterversion.RequireOfRange(d, clusterversion.V6, "this import")))
 	case load.Clears && (d.RestoringCell == 0 || load.Run == nil || load.Files != nil):
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "an import with clears needs a run and a closed range, and must have no files")

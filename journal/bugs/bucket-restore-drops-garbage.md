@@ -15,8 +15,10 @@ Removing the entries before or after the load cannot be right for a key that a c
 My first version kept the old comparison, in which empty locations are equal, and so spread a leak to both imports. A second model-run test found that. An object without a
 location now matches only an entry with its `modified_at`, size and checksum, which `TestObjectWithoutALocationReclaimsOnlyItsOwnGarbage` checks.
 
-**Cost.** Files cannot delete a record, so keys with garbage entries are loaded through the log.
+With `--as`, the entries are under other keys, and were still removed first, so a client that took such a key of the copy leaked its bytes. The command now first moves them to the keys of the target, with their
+times, where the load deletes them in the same way. It moves none to a key that already has the location, and records the move as an import, so that a delayed run adds no entry again.
 
-**What remains.** With `--as`, the entries are under other keys, and are still removed first. A client that writes such a key of the copy before the command does leaks its bytes.
+**Cost.** Files cannot delete a record, so keys with garbage entries are loaded through the log. A move raises the versions of the target's range to those of the entries. Before version 6 no load deletes an entry, so they are still only removed.
 
-**Tests.** `TestBucketRestoreUndoesNoWriteBesideItsAttachments`, `TestImportedRecordsSkipHistoriesAndReclaimGarbageFromVersion6` and `TestOnlyASuccessfulWriteReclaimsGarbage`.
+**Tests.** `TestCopyOfABucketKeepsTheGarbageOfAKeyThatAClientTakes`, `TestCopyOfABucketGetsNoGarbageOfTheLocationsThatItHas`,
+`TestBucketRestoreUndoesNoWriteBesideItsAttachments`, `TestImportedRecordsSkipHistoriesAndReclaimGarbageFromVersion6` and `TestOnlyASuccessfulWriteReclaimsGarbage`.

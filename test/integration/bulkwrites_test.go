@@ -414,22 +414,48 @@ func TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes(t *testing.T) {
 	runRestore().requireSuccess(t)
 }
 
-func TestKnownBugCopyOfABucketLeaksTheBytesOfAKeyThatAClientTakes(t *testing.T) {
+func TestCopyOfABucketKeepsTheGarbageOfAKeyThatAClientTakes(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
-	cluster.runClientCommand("put", "original/k", "--location", "blob").requireSuccess(t)
-	cluster.runClientCommand("backup", "--to", "file://"+directory).requireSuccess(t)
-	cluster.runClientCommand("delete", "original/k", "--enqueue-previous").requireSuccess(t)
-	loader := cluster.connectLoader(callBeforeFirstRecords(func() error {
-		assert.Zero(t, cluster.runClientCommand("delete", "clips/k").exitCode)
-		return nil
-	}))
-	config := cluster.newInterceptedConfig(nil)
-	_, err := backupclient.RestoreBucket(newContext(t), repository.Directory(directory), backupclient.BucketOptions{
-		RestoreOptions: backupclient.RestoreOptions{Admin: cluster.admin, Loader: loader, Progress: io.Discard},
-		Bucket:         "original", TargetBucket: backupBucket, AreBytesKept: true, AllowsSharedBytes: true, Import: config.Config, Metadata: config.Metadata,
-	})
-	require.NoError(t, err)
-	cluster.requireKeys()
+	originalKeys := []string{"deleted", "loaded", "replaced"}
+	for _, key := range originalKeys {
+		cluster.runCommandLines("put plain/"+key+" --location "+key, "put versioned/"+key+" --location "+key)
+	}
+	cluster.runCommandLines("delete versioned/marker --versioning suspended", "backup --to file://"+directory, "versions delete versioned/marker --null-version", "split m/k")
+	for _, bucket := range []string{"plain", "versioned"} {
+		for _, key := range originalKeys {
+			cluster.runCommandLines("delete " + bucket + "/" + key + " --enqueue-previous")
+		}
+		copyBucket := "copy-" + bucket
+		takeKeys := func() error {
+			assert.Zero(t, cluster.runClientCommand("delete", copyBucket+"/deleted").exitCode)
+			assert.Zero(t, cluster.runClientCommand("put", copyBucket+"/replaced", "--location", "client").exitCode)
+			return nil
+		}
+		config := cluster.newInterceptedConfig(nil)
+		options := backupclient.BucketOptions{
+			RestoreOptions: backupclient.RestoreOptions{Admin: cluster.admin, Progress: io.Discard, Loader: cluster.connectLoader(callBeforeFirstRecords(takeKeys))},
+			Bucket:         bucket, TargetBucket: copyBucket, AreBytesKept: true, Import: config.Config, Metadata: config.Metadata,
+		}
+		result, err := backupclient.RestoreBucket(newContext(t), repository.Directory(directory), options)
+		require.NoError(t, err)
+		require.Equal(t, 1, result.RemovedGarbageCount, bucket)
+		require.ElementsMatch(t, []string{"deleted", "replaced"}, cluster.listGarbageLocations(), bucket)
+		// The listing withholds an entry while its key has the location.
+		cluster.runCommandLines("delete " + copyBucket + "/loaded")
+		dialed := cluster.dialClient()
+		entries := listAllGarbage(t, dialed, client.ListGarbageRequest{})
+		require.Len(t, entries, 2, bucket)
+		require.NoError(t, dialed.AckGarbage(newContext(t), client.AckGarbageRequest{Entries: entries}))
+	}
+	cluster.waitUntilVerified()
+}
+
+func TestCopyOfABucketGetsNoGarbageOfTheLocationsThatItHas(t *testing.T) {
+	t.Parallel()
+	cluster, url := startCluster(t, localcluster.Options{Caches: 1}), "file://"+t.TempDir()
+	restore := "restore --bucket original --as clips --allow-shared-bytes --confirm-bytes-kept --from " + url
+	cluster.runCommandLines("put original/a --location first", "put original/b --location second", "backup --to "+url, restore,
+		"delete clips/b", "delete original/a --enqueue-previous", restore+" --resume --recreate-deleted", "delete clips/a")
 	require.Empty(t, cluster.listGarbageLocations())
 }

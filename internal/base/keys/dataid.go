@@ -22,11 +22,16 @@ func GetDataID(modifiedUnixNanoseconds int64, body []byte) DataID {
 	return DataID(fmt.Sprintf("%d %d %x", modifiedUnixNanoseconds, object.Size, object.Checksum))
 }
 
-// GetRecordLocation returns the location of a stored object, noncurrent version, attachment or garbage entry, and nil for any other record.
-func GetRecordLocation(recordKey, value []byte) []byte {
+// HasObjectFields reports whether the record at recordKey is an object, a noncurrent version, an attachment or a garbage entry.
+func HasObjectFields(recordKey []byte) bool {
 	keyspace := FindKeyspace(recordKey)
 	_, suffix := keyspace.DecodeKey(recordKey)
-	if keyspace == Changes || keyspace == History && suffix[0] != HistoryVersionKind || keyspace == Attachments && suffix[0] != AttachmentNameKind {
+	return keyspace == Objects || keyspace == Garbage || keyspace == History && suffix[0] == HistoryVersionKind || keyspace == Attachments && suffix[0] == AttachmentNameKind
+}
+
+// GetRecordLocation returns the location of a stored record, or nil.
+func GetRecordLocation(recordKey, value []byte) []byte {
+	if !HasObjectFields(recordKey) {
 		return nil
 	}
 	return GetLocation(value)

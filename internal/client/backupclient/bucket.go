@@ -62,6 +62,8 @@ type bucketRestorer struct {
 	// garbage counts the entries of the target that plan reclaims. Both are set before the first change.
 	garbage garbageCount
 	plan    importer.Plan
+	// reclaimsGarbage means that all ranges of the target delete the garbage entries of the locations that they load.
+	reclaimsGarbage bool
 	// otherBuckets are the original and the copies, besides the target, whose garbage may have restored locations.
 	otherBuckets []string
 	// backupCopies is the result of readBackupCopies.
@@ -211,7 +213,7 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 		return err
 	}
 	for _, bucket := range r.otherBuckets {
-		if err := r.removeSharedGarbage(ctx, bucket, plan); err != nil {
+		if err := r.moveSharedGarbage(ctx, bucket, plan); err != nil {
 			return err
 		}
 	}

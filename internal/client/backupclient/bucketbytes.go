@@ -69,7 +69,7 @@ func (r *bucketRestorer) newSharedBytesError(reason, outcome string) error {
 		"--allow-shared-bytes confirms that no such write will be made, which rules out the S3 gateway if a copy exists", r.TargetBucket, reason, outcome)
 }
 
-// checkBytesAreKept refuses the restore if a collector may have listed or freed a location that plan restores. It sets r.garbage and r.otherBuckets.
+// checkBytesAreKept refuses the restore if a collector may have listed or freed a location that plan restores. It sets r.garbage and the fields that follow it.
 func (r *bucketRestorer) checkBytesAreKept(ctx context.Context, plan importer.Plan) error {
 	copies, err := r.readCopies(ctx)
 	if err != nil {
@@ -94,7 +94,7 @@ func (r *bucketRestorer) checkBytesAreKept(ctx context.Context, plan importer.Pl
 				bucket, garbage.count, time.Since(garbage.oldestAt).Round(time.Second)))
 		}
 		if bucket == r.TargetBucket {
-			r.garbage, r.plan = garbage, plan
+			r.garbage, r.plan, r.reclaimsGarbage = garbage, plan, true
 		}
 		// This follows the count, because an acknowledgement removes its entry.
 		span := getBucketSpan(bucket, keys.Objects)
@@ -102,8 +102,10 @@ func (r *bucketRestorer) checkBytesAreKept(ctx context.Context, plan importer.Pl
 			if reason == "" && r.mayHaveCollected(target) {
 				reason = fmt.Sprintf("a collector may have freed bytes of bucket %s since the backup began", bucket)
 			}
-			if bucket == r.TargetBucket && garbage.count > 0 {
-				return importer.RequireVersion6(target, "restoring locations that are in the garbage queue")
+			if bucket == r.TargetBucket && clusterversion.GetRangeVersion(target.Range) < clusterversion.V6 {
+				if r.reclaimsGarbage = false; garbage.count > 0 {
+					return importer.RequireVersion6(target, "restoring locations that are in the garbage queue")
+				}
 			}
 			return nil
 		})

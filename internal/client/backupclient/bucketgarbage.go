@@ -1,6 +1,7 @@
 package backupclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
@@ -27,7 +29,8 @@ type garbageCount struct {
 
 // countGarbage counts the entries of visitGarbage. It leaves out those that were enqueued after maxEnqueuedAt, unless that is zero.
 func (r *bucketRestorer) countGarbage(ctx context.Context, bucket string, plan importer.Plan, maxEnqueuedAt time.Time) (garbage garbageCount, _ error) {
-	err := r.visitGarbage(ctx, bucket, plan, func(_ *zephyrv1.ObjectVersion, enqueuedAt time.Time) error {
+	err := r.visitGarbage(ctx, bucket, plan, func(_, garbageValue []byte) error {
+		enqueuedAt := keys.GetEnqueuedAt(garbageValue)
 		if !maxEnqueuedAt.IsZero() && enqueuedAt.After(maxEnqueuedAt) {
 			return nil
 		}
@@ -44,7 +47,7 @@ func (r *bucketRestorer) countGarbage(ctx context.Context, bucket string, plan i
 
 // countReclaimedGarbage follows the load, whose writes and records have each deleted the entries of their own key and location.
 func (r *bucketRestorer) countReclaimedGarbage(ctx context.Context) error {
-	if r.garbage.count == 0 {
+	if r.garbage.newestAt.IsZero() {
 		return nil
 	}
 	remaining, err := r.countGarbage(ctx, r.TargetBucket, r.plan, r.garbage.newestAt)
@@ -52,25 +55,45 @@ func (r *bucketRestorer) countReclaimedGarbage(ctx context.Context) error {
 	return err
 }
 
-// removeSharedGarbage acknowledges the entries of bucket, which is not the target, that have restored locations. They are under
-// other keys than the target's writes, so they go first: a client that takes a key in between leaks its bytes, and frees none.
-func (r *bucketRestorer) removeSharedGarbage(ctx context.Context, bucket string, plan importer.Plan) error {
-	var entries []*zephyrv1.ObjectVersion
-	err := r.visitGarbage(ctx, bucket, plan, func(entry *zephyrv1.ObjectVersion, _ time.Time) (err error) {
-		if entries = append(entries, entry); len(entries) == maxPendingEntries {
-			entries, err = nil, r.acknowledgeGarbage(ctx, entries)
+// moveSharedGarbage moves the entries of bucket that have restored locations to the keys of the target, whose loads delete
+// them. So a key that a client takes keeps its entries. A target below version 6 would keep all, so there they are only removed.
+func (r *bucketRestorer) moveSharedGarbage(ctx context.Context, bucket string, plan importer.Plan) error {
+	var run *wire.ImportRun
+	if plan.Run != nil {
+		run = plan.Run.CloneVT()
+		run.InputId = fmt.Appendf(nil, "garbage of %s for %s", bucket, plan.Run.InputId)
+	}
+	var entries []importer.GarbageEntry
+	var versions []*zephyrv1.ObjectVersion
+	moveEntries := func() error {
+		defer func() { entries, versions = nil, nil }()
+		if r.reclaimsGarbage && len(entries) > 0 {
+			if err := r.Loader.CopyGarbage(ctx, entries, run, keys.Encode(r.TargetBucket, "")); err != nil {
+				return err
+			}
 		}
-		return err
+		return r.acknowledgeGarbage(ctx, versions)
+	}
+	err := r.visitGarbage(ctx, bucket, plan, func(key, garbageValue []byte) error {
+		value, enqueuedAt := keys.DecodeGarbageValue(garbageValue)
+		if enqueuedAt.After(r.garbage.newestAt) {
+			r.garbage.newestAt = enqueuedAt
+		}
+		entries = append(entries, importer.GarbageEntry{Key: keys.Encode(r.TargetBucket, string(key)), Value: bytes.Clone(garbageValue)})
+		if versions = append(versions, &zephyrv1.ObjectVersion{Bucket: bucket, Key: string(key), Version: keys.GetRevision(value)}); len(versions) < maxPendingEntries {
+			return nil
+		}
+		return moveEntries()
 	})
 	if err != nil {
 		return err
 	}
-	return r.acknowledgeGarbage(ctx, entries)
+	return moveEntries()
 }
 
 // visitGarbage calls visit for the entries of bucket that have the key and the location of a version or attachment that plan
 // restores. It reads the stored records, because ListGarbage withholds some.
-func (r *bucketRestorer) visitGarbage(ctx context.Context, bucket string, plan importer.Plan, visit func(*zephyrv1.ObjectVersion, time.Time) error) error {
+func (r *bucketRestorer) visitGarbage(ctx context.Context, bucket string, plan importer.Plan, visit func(key, garbageValue []byte) error) error {
 	nextHistory, stop := iter.Pull2(r.listHistories(ctx))
 	defer stop()
 	history := &keyHistory{} // No key is empty.
@@ -93,13 +116,13 @@ func (r *bucketRestorer) visitGarbage(ctx context.Context, bucket string, plan i
 		if history == nil && attachments.value == nil && len(attached.values) == 0 || attachments.err != nil {
 			return cmp.Or(attachments.err, errStopped)
 		}
-		value, enqueuedAt := keys.DecodeGarbageValue(garbageValue)
+		value, _ := keys.DecodeGarbageValue(garbageValue)
 		id := keys.GetDataID(keys.SplitValue(value))
 		isRestored := history != nil && history.key == string(key) && history.hasData(id) || len(keys.GetLocation(value)) > 0 && attached.hasData(id)
 		if !isRestored || plan.Skipped.Contains(keys.Encode(r.TargetBucket, string(key))) {
 			return nil
 		}
-		return visit(&zephyrv1.ObjectVersion{Bucket: bucket, Key: string(key), Version: keys.GetRevision(value)}, enqueuedAt)
+		return visit(key, garbageValue)
 	})
 	if err != nil && !errors.Is(err, errStopped) {
 		return fmt.Errorf("compare the garbage queue of bucket %s with the backup: %w", bucket, err)

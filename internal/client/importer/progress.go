@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -75,6 +76,7 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 		return p, err
 	}
 	p.run, p.histories = importhistory.NewRun(sorted.digest[:], histories), histories
+	p.run.LimitsDeletesByInput = clusterversion.GetRangeVersion(p.oldestTarget.GetRange()) >= clusterversion.V6
 	p.loaded = importhistory.ListLoaded(p.run, histories...)
 	p.isOpen = len(importhistory.ListSpans(p.run, histories, importhistory.Open)) > 0
 	begun := importhistory.ListSpans(p.run, histories, importhistory.Loaded, importhistory.Open)

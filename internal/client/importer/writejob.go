@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -152,9 +151,9 @@ func (j *WriteJob) Run(ctx context.Context, recordsAllDeletes bool, execute Task
 	if err != nil {
 		return err
 	}
-	tasks := &taskTracker{end: span.Start, running: map[*[]byte]bool{}}
+	tasks := newTaskTracker(span.Start)
 	markLoaded := func(ctx context.Context, finished storage.Span) error {
-		if finished.IsEmpty() || missingKey == nil && !p.isOpen {
+		if missingKey == nil && !p.isOpen {
 			return nil
 		}
 		return p.markRanges(ctx, loader, &wire.Import{Run: p.run, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, finished)})
@@ -168,14 +167,15 @@ func (j *WriteJob) Run(ctx context.Context, recordsAllDeletes bool, execute Task
 		})
 	})
 	group.Go(func() error {
-		for ticks, finished := time.Tick(markInterval), (storage.Span{End: span.Start}); ; {
+		for ticks := time.Tick(markInterval); ; {
 			select {
 			case <-isDone:
 				return nil
 			case <-ticks:
-				finished = storage.Span{Start: finished.End, End: tasks.getFinishedEnd()}
-				if err := markLoaded(groupContext, finished); err != nil {
-					return err
+				for _, finished := range tasks.takeFinishedSpans() {
+					if err := markLoaded(groupContext, finished); err != nil {
+						return err
+					}
 				}
 			}
 		}
@@ -222,33 +222,4 @@ func (j *WriteJob) runTasks(ctx context.Context, writer *Writer, tasks *taskTrac
 		return context.Cause(ctx)
 	})
 	return cmp.Or(group.Wait(), err)
-}
-
-// taskTracker finds the key below which all tasks have succeeded. They start in key order.
-type taskTracker struct {
-	mutex sync.Mutex
-	// running has the keys of the unfinished tasks, and end that of the last task that has started.
-	running map[*[]byte]bool
-	end     []byte
-}
-
-func (t *taskTracker) startTask(key []byte) (finish func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.end, t.running[&key] = key, true
-	return func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.running, &key)
-	}
-}
-
-func (t *taskTracker) getFinishedEnd() []byte {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	end := t.end
-	for key := range t.running {
-		end = storage.GetMinKey(end, *key)
-	}
-	return end
 }

@@ -37,3 +37,28 @@ func TestAbandonedImportStopsRecordingAndForgetsNoDelete(t *testing.T) {
 		}
 	}
 }
+
+func TestAbandonedImportBlocksNoLaterOne(t *testing.T) {
+	formatKey := func(bucket string, index int) []byte { return keys.Encode(bucket, fmt.Sprintf("%0100d", index)) }
+	for _, limitsByInput := range []bool{false, true} {
+		abandoned := NewRun([]byte("abandoned"), nil)
+		history, abandonedKeys := openSpan(nil, abandoned, newSpan("old", "p")), [][]byte{}
+		for index := range 510 {
+			abandonedKeys = append(abandonedKeys, formatKey(fmt.Sprint("old-", index/3), index))
+		}
+		history = AddDeletes(history, abandonedKeys)
+		require.Empty(t, ListBlocked(abandoned, history))
+		run := NewRun([]byte("later"), []*wire.ImportHistory{history})
+		run.LimitsDeletesByInput = limitsByInput
+		history = openSpan(history, run, newSpan("new", "o"))
+		for index := range 200 {
+			history = AddDeletes(history, [][]byte{formatKey("new", index)})
+			require.True(t, ListSpans(run, []*wire.ImportHistory{history}, Deleted, Blocked).Contains(formatKey("new", index)))
+		}
+		require.Equal(t, limitsByInput, len(ListBlocked(run, history)) == 0, "the entries of earlier runs replay as before")
+		excluded := ListSpans(abandoned, []*wire.ImportHistory{history}, Deleted, Blocked)
+		for _, key := range abandonedKeys {
+			require.True(t, excluded.Contains(key))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package importhistory
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -100,9 +101,35 @@ func isDeleteRecord(record *wire.LoadedSpan) bool {
 	return record.Kind == Deleted || record.Kind == Blocked
 }
 
-// limitDeletes makes the records of deletes in spans fit in maxDeleteBytes. It blocks the bucket with the
+// limitLargestInputs takes what the records of deletes have beyond maxDeleteBytes from the inputs with the most, so that
+// an abandoned import does not block a later one.
+func limitLargestInputs(spans []*wire.LoadedSpan) []*wire.LoadedSpan {
+	if !slices.ContainsFunc(spans, func(record *wire.LoadedSpan) bool { return record.Run.LimitsDeletesByInput }) {
+		return spans
+	}
+	for previousBytes := math.MaxInt; ; {
+		totalBytes, byteCounts, largestInput := 0, map[string]int{}, ""
+		for _, record := range spans {
+			if inputID := string(record.Run.InputId); isDeleteRecord(record) {
+				totalBytes += record.SizeVT()
+				if byteCounts[inputID] += record.SizeVT(); byteCounts[inputID] > byteCounts[largestInput] {
+					largestInput = inputID
+				}
+			}
+		}
+		if totalBytes <= maxDeleteBytes || totalBytes >= previousBytes {
+			return spans
+		}
+		isLargest := func(record *wire.LoadedSpan) bool { return string(record.Run.InputId) == largestInput }
+		own := slices.DeleteFunc(slices.Clone(spans), func(record *wire.LoadedSpan) bool { return !isLargest(record) })
+		own = limitDeletes(own, byteCounts[largestInput]-(totalBytes-maxDeleteBytes))
+		spans, previousBytes = joinSpans(append(slices.DeleteFunc(spans, isLargest), own...)), totalBytes
+	}
+}
+
+// limitDeletes makes the records of deletes in spans fit in maxByteCount. It blocks the bucket with the
 // most records first, so that a busy bucket between two of an import costs that import nothing.
-func limitDeletes(spans []*wire.LoadedSpan) []*wire.LoadedSpan {
+func limitDeletes(spans []*wire.LoadedSpan, maxByteCount int) []*wire.LoadedSpan {
 	for {
 		byteCount, counts := 0, map[string]int{}
 		var busiest []byte
@@ -118,7 +145,7 @@ func limitDeletes(spans []*wire.LoadedSpan) []*wire.LoadedSpan {
 			}
 		}
 		switch {
-		case byteCount <= maxDeleteBytes:
+		case byteCount <= maxByteCount:
 			return spans
 		case counts[string(busiest)] < 2:
 			return blockSpan(spans, storage.AllKeys)

@@ -144,7 +144,7 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 		return cmp.Or(a, b)
 	}
 	merged := &wire.ImportHistory{
-		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
+		Spans:       limitDeletes(limitLargestInputs(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))), maxDeleteBytes),
 		MinSequence: max(a.MinSequence, b.MinSequence), Restore: mergeMarkers(a.Restore, b.Restore), IsTruncated: a.IsTruncated || b.IsTruncated,
 		RestoreSequence: max(a.RestoreSequence, b.RestoreSequence), CollectedUntilUnixNanoseconds: max(a.CollectedUntilUnixNanoseconds, b.CollectedUntilUnixNanoseconds),
 		MayLackCopies: a.MayLackCopies || b.MayLackCopies, MayLackVersionImports: a.MayLackVersionImports || b.MayLackVersionImports,
@@ -208,6 +208,7 @@ func joinSpans(spans []*wire.LoadedSpan) (joined []*wire.LoadedSpan) {
 		union := joined[last].CloneVT()
 		union.EndKey, union.Run.Sequence = storage.GetMaxKey(union.EndKey, next.EndKey), max(union.Run.Sequence, next.Run.Sequence)
 		union.Run.DropsWholeInputs = union.Run.DropsWholeInputs || next.Run.DropsWholeInputs
+		union.Run.LimitsDeletesByInput = union.Run.LimitsDeletesByInput || next.Run.LimitsDeletesByInput
 		joined[last] = union
 	}
 	return joined

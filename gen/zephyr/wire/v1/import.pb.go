@@ -581,8 +581,10 @@ type ImportRun struct {
 	RestoringCell uint32 `protobuf:"varint,5,opt,name=restoring_cell,json=restoringCell,proto3" json:"restoring_cell,omitempty"`
 	// The run's open spans also record the keys that get a delete marker or lose an attachment. It needs a range of version 6.
 	RecordsAllDeletes bool `protobuf:"varint,30,opt,name=records_all_deletes,json=recordsAllDeletes,proto3" json:"records_all_deletes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A history with a span of this run blocks the input with the most records of deletes first. It needs a range of version 6.
+	LimitsDeletesByInput bool `protobuf:"varint,31,opt,name=limits_deletes_by_input,json=limitsDeletesByInput,proto3" json:"limits_deletes_by_input,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ImportRun) Reset() {
@@ -653,6 +655,13 @@ func (x *ImportRun) GetRestoringCell() uint32 {
 func (x *ImportRun) GetRecordsAllDeletes() bool {
 	if x != nil {
 		return x.RecordsAllDeletes
+	}
+	return false
+}
+
+func (x *ImportRun) GetLimitsDeletesByInput() bool {
+	if x != nil {
+		return x.LimitsDeletesByInput
 	}
 	return false
 }
@@ -1282,14 +1291,15 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\vopens_range\x18\r \x01(\bR\n" +
 	"opensRange\x12\x16\n" +
 	"\x06clears\x18\x0e \x01(\bR\x06clears\x12&\n" +
-	"\x0fmay_lack_copies\x18\x0f \x01(\bR\rmayLackCopies\"\xdd\x01\n" +
+	"\x0fmay_lack_copies\x18\x0f \x01(\bR\rmayLackCopies\"\x94\x02\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
 	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\x12%\n" +
 	"\x0erestoring_cell\x18\x05 \x01(\rR\rrestoringCell\x12.\n" +
-	"\x13records_all_deletes\x18\x1e \x01(\bR\x11recordsAllDeletes\"\x95\x03\n" +
+	"\x13records_all_deletes\x18\x1e \x01(\bR\x11recordsAllDeletes\x125\n" +
+	"\x17limits_deletes_by_input\x18\x1f \x01(\bR\x14limitsDeletesByInput\"\x95\x03\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +

@@ -181,6 +181,7 @@ func (m *ImportRun) CloneVT() *ImportRun {
 	r.DropsWholeInputs = m.DropsWholeInputs
 	r.RestoringCell = m.RestoringCell
 	r.RecordsAllDeletes = m.RecordsAllDeletes
+	r.LimitsDeletesByInput = m.LimitsDeletesByInput
 	if rhs := m.InputId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -624,6 +625,9 @@ func (this *ImportRun) EqualVT(that *ImportRun) bool {
 		return false
 	}
 	if this.RecordsAllDeletes != that.RecordsAllDeletes {
+		return false
+	}
+	if this.LimitsDeletesByInput != that.LimitsDeletesByInput {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1335,6 +1339,18 @@ func (m *ImportRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LimitsDeletesByInput {
+		i--
+		if m.LimitsDeletesByInput {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.RecordsAllDeletes {
 		i--
@@ -2136,6 +2152,9 @@ func (m *ImportRun) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoringCell))
 	}
 	if m.RecordsAllDeletes {
+		n += 3
+	}
+	if m.LimitsDeletesByInput {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3614,6 +3633,26 @@ func (m *ImportRun) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecordsAllDeletes = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitsDeletesByInput", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitsDeletesByInput = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6286,6 +6325,26 @@ func (m *ImportRun) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecordsAllDeletes = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitsDeletesByInput", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitsDeletesByInput = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
