@@ -137,7 +137,7 @@ func (c *checker) flushBatches() {
 		if granted.includes(batch.witness.id) {
 			batch.request.RegistrationId = granted.registrationID
 			batch.message.MayBeLost = c.allowsDatagrams && c.load.isDense && now >= batch.witness.datagramPenaltyEnd && batch.witness.peer.TryDatagrams()
-			batch.witness.peer.Call(&batch.message, checkTimeout, batch.onReply)
+			batch.witness.peer.CallWithGracePeriod(&batch.message, 0, checkTimeout, batch.witness.getRoundTripAllowance(), batch.onReply)
 		} else {
 			c.loop.Post(func() {
 				batch.onReply(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the cache has no lease for witness %d", batch.witness.id))

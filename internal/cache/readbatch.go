@@ -110,9 +110,9 @@ func (f *fetcher) flushBatches() {
 		if batch.request.MinPosition != 0 {
 			timeout = barrierTimeout
 		}
-		var gracePeriod time.Duration
+		gracePeriod := batch.store.getRoundTripAllowance()
 		if batch.request.Scan != nil || batch.isImmediate() {
-			gracePeriod = readGracePeriod
+			gracePeriod += readGracePeriod
 		}
 		batch.store.peer.CallWithGracePeriod(&batch.message, 0, timeout, gracePeriod, batch.onReply)
 	}

@@ -22,3 +22,7 @@ func newRemote(id uint32, peer *rpc.Peer) remote {
 
 // getHedgeDelay returns the age at which a call to another node is also sent to this one.
 func (r *remote) getHedgeDelay() time.Duration { return r.health.Latency.GetHedgeDelay() }
+
+// getRoundTripAllowance returns how long after its timeout a call still takes a reply. The node counts that timeout from
+// the request's arrival. The result is 0 for a prompt node, and covers any round trip at which the node is responsive.
+func (r *remote) getRoundTripAllowance() time.Duration { return 2 * r.peer.GetExtraDelay() }

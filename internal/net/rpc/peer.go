@@ -104,6 +104,9 @@ func (p *Peer) GetLastError() error { return p.lastError }
 // GetSilence returns for how long the peer has owed a reply and sent nothing.
 func (p *Peer) GetSilence() time.Duration { return p.silence }
 
+// GetExtraDelay returns by how much the peer's recent replies have shown it, or the link to it, to be slow.
+func (p *Peer) GetExtraDelay() time.Duration { return p.extraDelay }
+
 // GetOutage is like GetSilence, but continues across failed connections.
 func (p *Peer) GetOutage() time.Duration {
 	if p.lastError == nil {
