@@ -43,7 +43,7 @@ func (m *DiskMeter) tick() {
 	}
 }
 
-// getLatency returns the duration of the last sync, or of the running one if that is longer.
-func (m *DiskMeter) getLatency() time.Duration {
+// GetLatency returns the duration of the last sync, or of the running one if that is longer.
+func (m *DiskMeter) GetLatency() time.Duration {
 	return max(m.lastLatency, time.Duration(m.runningTicks-1)*TickInterval)
 }

@@ -128,7 +128,7 @@ func (m *Monitor) addCauses(faults ...wire.StoreFault) {
 
 // HasSlowDisk reports whether the latest sync is an outlier. The store must then keep syncing, even without writes, to notice a recovery.
 func (m *Monitor) HasSlowDisk() bool {
-	latency := m.Disk.getLatency() - lagsPerSync*max(m.pauses.meanLag, 0)
+	latency := m.Disk.GetLatency() - lagsPerSync*max(m.pauses.meanLag, 0)
 	return latency >= slowSyncLatency && m.holdsForMajority(func(link *Link) bool {
 		other := link.heartbeat.SyncLatencyNanoseconds
 		return other != nil && latency >= slowSyncFactor*time.Duration(*other)
@@ -180,12 +180,12 @@ func (m *Monitor) FillHeartbeat(heartbeat *wire.StoreHeartbeat, link *Link, now 
 	heartbeat.IsDegraded, heartbeat.HasReceivedHeartbeat = m.IsDegraded(), link.heartbeat != nil
 	heartbeat.UnixNanoseconds, heartbeat.ReceiverLagNanoseconds = wallTime.UnixNano(), int64(link.lag)
 	heartbeat.PeakReceiverLagNanoseconds = link.delays.takePeakLag(link.lag, m.pauses.isLate(now))
-	heartbeat.SyncLatencyNanoseconds = new(int64(m.Disk.getLatency()))
+	heartbeat.SyncLatencyNanoseconds = new(int64(m.Disk.GetLatency()))
 }
 
 // NewReport returns what the controller needs. It has the links for which isNeeded holds, because other stores need not answer.
 func (m *Monitor) NewReport(isNeeded func(storeID uint32) bool) *wire.HealthReport {
-	report := &wire.HealthReport{Faults: slices.Clone(m.causes), SyncLatencyNanoseconds: int64(m.Disk.getLatency())}
+	report := &wire.HealthReport{Faults: slices.Clone(m.causes), SyncLatencyNanoseconds: int64(m.Disk.GetLatency())}
 	for _, link := range m.links {
 		if isNeeded(link.storeID) {
 			report.Links = append(report.Links, &wire.LinkHealth{StoreId: link.storeID, Status: link.GetStatus()})

@@ -47,7 +47,7 @@ func TestBusyStoreCompactsOnlyOnAFullDisk(t *testing.T) {
 		c := &compactor{resources: &resources{}, disk: &diskMonitor{isFull: test.isFull}, isBusy: func() bool { return test.isBusy }, isCompacting: true}
 		r := &localReplica{}
 		loop, d := simloop.NewWorld(1).StartProcess("store"), &wire.Descriptor{Replicas: []*wire.Replica{{Id: 1, Store: &wire.Member{Id: 1}}}}
-		r.Start(&replica.Environment{Clock: loop, Random: loop.Rand()}, 1, &wire.RangeState{Range: d}, nil, recovery.VoteConstraint{})
+		r.Start(&replica.Environment{Clock: loop, Random: loop.Rand(), Peers: downPeers{}}, 1, &wire.RangeState{Range: d}, nil, recovery.VoteConstraint{})
 		c.countDeletes(r, minDeleteCount, 0)
 		c.tick()
 		c.tick()

@@ -20,7 +20,7 @@ func newSpan(start, end string) *wire.Descriptor {
 // newTestSet has the replicas [b, d), [d, f) and [h, k).
 func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*localReplica) {
 	loop := simloop.NewWorld(1).StartProcess("store")
-	environment := &replica.Environment{Clock: loop, Random: loop.Rand()}
+	environment := &replica.Environment{Clock: loop, Random: loop.Rand(), Peers: downPeers{}}
 	set := newReplicaSet(loop, map[uint64]uint32{}, logs)
 	var replicas []*localReplica
 	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
@@ -77,3 +77,8 @@ func TestRecoveredLogsAreKeptUntilReplayEnds(t *testing.T) {
 	set.dropDeadLogs()
 	require.Nil(t, set.claimRecoveredLog(dead))
 }
+
+// downPeers has the one method of replica.Peers that the start of a replica calls.
+type downPeers struct{ replica.Peers }
+
+func (downPeers) IsLive(uint32) bool { return false }

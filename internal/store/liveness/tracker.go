@@ -8,6 +8,7 @@ package liveness
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -153,6 +154,14 @@ func (t *Tracker) IsDegraded(storeID uint32) bool {
 		return t.config.Monitor.IsDegraded()
 	}
 	return t.findPeer(storeID).link.GetHeartbeat().IsDegraded
+}
+
+// GetSyncLatency returns the duration of the last sync of a live store, or 0 if its release reports none.
+func (t *Tracker) GetSyncLatency(storeID uint32) time.Duration {
+	if t.isSelf(storeID) {
+		return t.config.Monitor.Disk.GetLatency()
+	}
+	return time.Duration(t.findPeer(storeID).link.GetHeartbeat().GetSyncLatencyNanoseconds())
 }
 
 // IsRetained reports whether a local descriptor or a call of RetainStore names storeID, which must be a peer.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -12,8 +13,20 @@ func (r *Replica) ResetLeaderTimeout() { r.election.setTimeout(leaderTimeoutTick
 
 // expectElection makes the replica campaign soon unless a leader appears.
 func (r *Replica) expectElection() {
-	r.election.setTimeout(r.election.getRetryTicks(), r.env.Random)
+	r.election.setTimeout(r.election.getRetryTicks()+r.getElectionSyncTicks(), r.env.Random)
 	r.wake()
+}
+
+// getElectionSyncTicks returns how long an election may wait for the slowest disk of a live voter. A campaign
+// within that time would start it over. The result is 0 for ordinary disks.
+func (r *Replica) getElectionSyncTicks() int {
+	var latency time.Duration
+	for _, member := range r.GetDescriptor().Replicas {
+		if member.Role != roleLearner && r.isLive(member) {
+			latency = max(latency, r.env.Peers.GetSyncLatency(member.Store.Id))
+		}
+	}
+	return syncsPerElection * int(latency/TickInterval)
 }
 
 // HandleEvidenceRequest takes a request for evidence from the store with storeID. Its replica may have just come from a split, so
@@ -96,6 +109,8 @@ func (r *Replica) receiveVoteRequest(message *raft.Message) {
 		r.expectElection() // leave the candidate time to win
 	case message.Term > r.log.Term && message.Position < r.log.GetLastPosition():
 		r.campaign()
+	case message.Term > r.log.Term: // The request for the vote follows only after the candidate's sync.
+		r.election.ticksLeft = max(r.election.ticksLeft, r.getElectionSyncTicks())
 	}
 }
 

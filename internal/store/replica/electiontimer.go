@@ -19,6 +19,8 @@ const (
 	// transferWaitTicks ends before the leader proposes again. A later campaign would depose it, and
 	// then lose for lack of its entries.
 	transferWaitTicks = raft.QuorumTicks / 2
+	// A vote is synced by its candidate and then by the voter, and each may first wait for a running sync.
+	syncsPerElection = 4
 	// maxVoteProtectionTicks outlasts two syncs of a position holder whose disk does not count as stalled.
 	maxVoteProtectionTicks = 50
 )

@@ -27,6 +27,7 @@ type Peers interface {
 	IsLive(storeID uint32) bool
 	CanLead(storeID uint32) bool
 	IsDegraded(storeID uint32) bool
+	GetSyncLatency(storeID uint32) time.Duration
 	HasExceededAbsenceTimeout(storeID uint32) bool
 	HasExceededLinkTimeout(storeID uint32) bool
 	HasPositionHolders(storeID uint32) bool

@@ -105,6 +105,7 @@ func (g *group) HasExceededAbsenceTimeout(id uint32) bool {
 func (g *group) HasExceededLinkTimeout(id uint32) bool {
 	return !g.IsLive(id) && g.HasExceededAbsenceTimeout(id)
 }
+func (g *group) GetSyncLatency(uint32) time.Duration              { return 0 }
 func (g *group) IsDegraded(uint32) bool                           { return false }
 func (g *group) ReachesWitnessQuorum(uint32, []*wire.Member) bool { return true }
 
