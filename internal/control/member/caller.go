@@ -146,6 +146,10 @@ func (a *controlAttempt) handleReply(reply *wire.Message) {
 		if reply.CallId != 0 && failure.Code == wire.Code_CODE_UNAVAILABLE {
 			a.call.refusal = failure.CloneVT()
 		}
+		if len(failure.RedirectAddresses) > 0 && len(failure.Routes) > 0 && failure.Routes[0].LeaderStoreId != 0 {
+			// The leader may have failed only for lack of time. It would stay last, and lack it in every call.
+			delete(caller.failedAt, failure.RedirectAddresses[0])
+		}
 		a.hasFailed = true
 		a.call.retry(failure)
 	default:
