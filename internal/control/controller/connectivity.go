@@ -49,6 +49,20 @@ func (t *livenessTracker) pruneBrokenLinks(store *node) {
 	})
 }
 
+// listLinkedStores returns placement.Node.LinkedStores. A store that has failed has no link after cutOffDelay.
+func (m *membership) listLinkedStores(store *node) (ids []uint32) {
+	if !store.isStore() || store.isWorking() || store.diskFault.isActive || store.getDowntime(m.cell.uptime) < cutOffDelay {
+		return nil
+	}
+	isLinked := func(link *wire.LinkHealth) bool { return link.StoreId == store.Id && link.Status != health.StatusDown }
+	for _, n := range m.nodes {
+		if n.isWorking() && slices.ContainsFunc(n.health.GetLinks(), isLinked) {
+			ids = append(ids, n.Id)
+		}
+	}
+	return ids
+}
+
 // controllerSearch is a cache that reaches other stores, but not the controller. Unlike silence, that
 // shows the cache to be running. Times are controller uptimes.
 type controllerSearch struct {

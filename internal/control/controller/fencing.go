@@ -96,6 +96,11 @@ func (v *revoker) awaitsEvidence(n *node) bool {
 	return n.IsRevoking && n.haveLeasesRunOut && v.members.find(n.Id) == n
 }
 
+// isBlocked reports whether the revocation of n cannot end until a node returns or is removed.
+func (v *revoker) isBlocked(n *node) bool {
+	return v.awaitsEvidence(n) && v.members.registry.findBlocker(n) != nil
+}
+
 // finishExpiredRevocation revokes n after its leases, or looks for the evidence that is missing for that.
 func (v *revoker) finishExpiredRevocation(n *node) {
 	if !v.awaitsEvidence(n) {
@@ -162,7 +167,8 @@ func (v *revoker) mayBlockWrites(witness *node) bool {
 
 func (v *revoker) describeBlockedRevocations() (descriptions []string) {
 	for _, n := range v.members.nodes {
-		if cache := v.members.registry.findBlocker(n); cache != nil && v.awaitsEvidence(n) && v.mayBlockWrites(n) {
+		if v.isBlocked(n) && v.mayBlockWrites(n) {
+			cache := v.members.registry.findBlocker(n)
 			descriptions = append(descriptions, fmt.Sprintf(
 				`Writes to ranges with the witnesses %[1]s and %[2]s wait, because both are silent and may still answer the silent cache %[3]s. `+
 					`Start or reconnect one of the three. If %[1]s is switched off for good, run "zephyr remove %[4]s".`,

@@ -40,6 +40,9 @@ func summarizeReports(summary *placement.Range, route *wire.Route, findNode func
 		if store := findNode(id); store != nil {
 			// The descriptor may be from a survivor that has missed the removal of this voter.
 			held := store.replicas[d.RangeId]
+			if routing.IsVoter(replica) && !held.isStopped && !held.isLeader && held.leaderStoreID != 0 && held.leaderStoreID == route.LeaderStoreId {
+				summary.Followers = append(summary.Followers, id)
+			}
 			if held.isStopped || summary.IsLeaderUnconfirmed && routing.IsVoter(replica) && store.replicas != nil && held.descriptor == nil {
 				summary.StoppedStores = append(summary.StoppedStores, id)
 			}
@@ -92,7 +95,7 @@ func (t *rangeTable) reviewReports(rangeID uint64) {
 	previous, current := t.getSummary(record), &placement.Range{}
 	summarizeReports(current, record.route, t.cell.members.find, nil)
 	if previous.IsConfigurationPending != current.IsConfigurationPending || previous.IsLeaderUnconfirmed != current.IsLeaderUnconfirmed ||
-		!slices.Equal(previous.StoppedStores, current.StoppedStores) {
+		!slices.Equal(previous.StoppedStores, current.StoppedStores) || !slices.Equal(previous.Followers, current.Followers) {
 		t.refresh(record)
 	}
 }

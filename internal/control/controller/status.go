@@ -190,12 +190,12 @@ func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFact
 		n := findNode(id)
 		return n != nil && n.isWorking()
 	}
-	health := topology.AssessRange(summary, replicationFactor, isWorking)
+	health := topology.AssessPresentRange(summary, replicationFactor, isWorking)
 	health.IsAtRisk = len(topology.FindCriticalDomains(summary)) > 0
 	status := &zephyrv1.RangeStatus{
 		Id: d.RangeId, Cell: d.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: summary.IsSystem,
 		SizeBytes: summary.SizeBytes, ReadsPerSecond: summary.Reads, WritesPerSecond: summary.Writes, State: health.String(),
-		MayBeReadable: health.IsDisconnected || health.UnprotectedStore != 0,
+		MayBeReadable: health.MayBeReadable(),
 	}
 	if status.RestoringCell = d.RestoringCell; d.RestoringCell != 0 && status.State == "healthy" {
 		status.State = "restoring"

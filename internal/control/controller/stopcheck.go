@@ -37,17 +37,22 @@ func newStopCheck(c *cellController, scope *zephyrv1.MaintenanceRequest) *stopCh
 	return check
 }
 
-// findObstacle returns why the nodes of the scope must keep running, or "". A range that is unavailable already
-// counts only if it has one of them.
+// findObstacle returns why the nodes of the scope must keep running, or "". A range that lacks a quorum already
+// counts only if it needs one of them. It may still serve, because isAvailable errs on the safe side.
 func (k *stopCheck) findObstacle() string {
 	c := k.cell
 	if !c.coverage.isFinal() {
 		return fmt.Sprintf("some ranges of cell %d have no reachable replica", c.term.Cell)
 	}
 	isAvailableAfter := func(id uint32) bool { return k.isAvailable(id) && !k.isStopped(id) }
+	losesHolders := func(id uint32) bool {
+		n := c.members.find(id)
+		return n != nil && slices.ContainsFunc(n.holderIDs, k.isStopped) && 2*n.countAvailableHolders(isAvailableAfter) <= len(n.holderIDs)
+	}
 	for _, summary := range c.ranges.summaries {
 		hasStoppedMember := slices.ContainsFunc(slices.Concat(summary.Stores, summary.OldStores, summary.Witnesses), k.isStopped)
-		if shortage := k.findShortage(summary, isAvailableAfter); shortage != "" && (hasStoppedMember || k.findShortage(summary, k.isAvailable) == "") {
+		shortage := k.findShortage(summary, isAvailableAfter)
+		if shortage != "" && (hasStoppedMember || slices.ContainsFunc(summary.Stores, losesHolders) || k.findShortage(summary, k.isAvailable) == "") {
 			return fmt.Sprintf("without %s, range %d would lack %s", formatScope(k.scope), summary.ID, shortage)
 		}
 		if hasStoppedMember && len(summary.OldStores) > 0 {

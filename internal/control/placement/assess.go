@@ -59,7 +59,7 @@ func Assess(summary *Summary) *Assessment {
 		if len(r.Stores) == 0 {
 			continue // It is still in another cell.
 		}
-		health := p.AssessRange(r, p.ReplicationFactor, p.isWorking)
+		health := p.AssessPresentRange(r, p.ReplicationFactor, p.isWorking)
 		p.markBlockedRepair(r)
 		countIf(&a.RangeCount, !r.IsSystem)
 		countIf(&a.SystemRangeCount, r.IsSystem)

@@ -11,6 +11,8 @@ type Health struct {
 	IsUnavailable, IsLeaderless, IsUnderReplicated, IsUnderWitnessed bool
 	// IsWaitingForVoter means that too few voters work, given the recorded absences and the witnesses.
 	IsWaitingForVoter bool
+	// IsWaitingForWitness means that the witnesses which work are no quorum without one whose revocation is blocked.
+	IsWaitingForWitness bool
 	// IsDisconnected means that enough voters work, but none of them reaches a majority.
 	IsDisconnected bool
 	// UnprotectedStore, unless it is 0, is a voter that lacks the position holders which the range needs without one of its voters.
@@ -21,13 +23,18 @@ type Health struct {
 
 // CanCommit reports whether the range can take writes once it has a leader. If not, it may still be readable.
 func (h Health) CanCommit() bool {
-	return !h.IsUnavailable && !h.IsWaitingForVoter && !h.IsDisconnected && h.UnprotectedStore == 0
+	return !h.IsUnavailable && !h.IsWaitingForVoter && !h.MayBeReadable()
+}
+
+// MayBeReadable reports whether the range has enough voters, and lacks only what a write needs beyond them.
+func (h Health) MayBeReadable() bool {
+	return h.IsDisconnected || h.UnprotectedStore != 0 || h.IsWaitingForWitness
 }
 
 // String names the worst fault.
 func (h Health) String() string {
 	switch {
-	case h.IsUnavailable || h.IsDisconnected || h.UnprotectedStore != 0:
+	case h.IsUnavailable || h.MayBeReadable():
 		return "unavailable"
 	case h.IsLeaderless:
 		return "leaderless"
@@ -69,9 +76,30 @@ func (t *Topology) AssessRange(r *Range, replicationFactor int, isWorking func(i
 		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending || r.HasLaggingVoter,
 		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,
 	}
+	if health.CanCommit() && countWorking(r.Witnesses) < routing.WitnessQuorum {
+		health.IsWaitingForWitness = slices.ContainsFunc(r.Witnesses, func(id uint32) bool { return t.getNode(id).IsRevocationBlocked })
+	}
 	if health.CanCommit() && (voterCount < len(r.Stores) || t.hasPartialFault) {
 		health.IsDisconnected, health.UnprotectedStore = t.findLeadershipObstacle(r, counted, requiredCount, isWorking)
 	}
+	return health
+}
+
+// AssessPresentRange is AssessRange without a supposed stop. A range can then serve through stores that only the controller
+// does not reach, if its leader or a follower says so. Those stores still count as down for the replication.
+func (t *Topology) AssessPresentRange(r *Range, replicationFactor int, isWorking func(id uint32) bool) Health {
+	health := t.AssessRange(r, replicationFactor, isWorking)
+	isFollowed := len(t.getNode(r.Leader).LinkedStores) > 0 && slices.ContainsFunc(r.Followers, isWorking)
+	if !isFollowed && (health.IsLeaderless || health.CanCommit()) {
+		return health
+	}
+	present := *r
+	if isFollowed { // The leader's last report may predate the range.
+		present.IsLeaderUnconfirmed, present.StoppedStores = false, removeID(r.StoppedStores, r.Leader)
+	}
+	isUnderReplicated := health.IsUnderReplicated
+	health = t.AssessRange(&present, replicationFactor, func(id uint32) bool { return isWorking(id) || len(t.getNode(id).LinkedStores) > 0 })
+	health.IsUnderReplicated = isUnderReplicated
 	return health
 }
 
@@ -104,14 +132,23 @@ func (t *Topology) findLeadershipObstacle(r *Range, counted []uint32, requiredCo
 }
 
 func (t *Topology) areLinked(first, second uint32) bool {
-	return !slices.Contains(t.getNode(first).UnreachableStores, second) && !slices.Contains(t.getNode(second).UnreachableStores, first)
+	return first == second || t.getNode(first).reaches(second) && t.getNode(second).reaches(first)
+}
+
+func (n *Node) reaches(id uint32) bool {
+	return !slices.Contains(n.UnreachableStores, id) && n.mayReach(id)
+}
+
+// mayReach trusts only reported links for a store that the controller does not reach.
+func (n *Node) mayReach(id uint32) bool {
+	return len(n.LinkedStores) == 0 || slices.Contains(n.LinkedStores, id)
 }
 
 // canProtect is the controller's view of recovery.HolderTally.HasQuorum. It holds for a store without holders.
 func (n *Node) canProtect(isWorking func(id uint32) bool) bool {
 	answeringCount := 0
 	for _, id := range n.Holders {
-		if isWorking(id) && !slices.Contains(n.SilentHolders, id) {
+		if isWorking(id) && !slices.Contains(n.SilentHolders, id) && n.mayReach(id) {
 			answeringCount++
 		}
 	}

@@ -55,6 +55,10 @@ type Node struct {
 	IsUnreachableFromCaches bool
 	// IsInMaintenance means that the node keeps its ranges and leads none. Its State is not Live.
 	IsInMaintenance bool
+	// LinkedStores is set for a store that the controller has long failed to reach. It holds the working stores with a link to it.
+	LinkedStores []uint32
+	// IsRevocationBlocked means that the witness is silent, and that the stores must wait for it until a node returns or is removed.
+	IsRevocationBlocked bool
 	// UnreachableStores holds the working stores to which this one has no link.
 	UnreachableStores []uint32
 	// Holders holds the store's position holders that are members, and SilentHolders those that do not answer it.
@@ -106,6 +110,8 @@ type Range struct {
 
 	// IsLeaderUnconfirmed means that the store Leader does not itself report that it leads.
 	IsLeaderUnconfirmed bool
+	// Followers holds the other voters that report Leader as their leader.
+	Followers []uint32
 	// StoppedStores holds the stores whose replica takes no part in the range. Without a confirmed
 	// leader, that includes the voters that have no replica.
 	StoppedStores []uint32

@@ -50,7 +50,7 @@ func NewTopology(stores, witnesses []Node) *Topology {
 	t := &Topology{nodes: map[uint32]*node{}, domains: []Domain{{}}}
 	t.stores, t.witnesses = t.addNodes(stores), t.addNodes(witnesses)
 	t.hasPartialFault = slices.ContainsFunc(stores, func(n Node) bool {
-		return n.State >= Draining && (len(n.UnreachableStores)+len(n.SilentHolders)+n.RetiredHolderCount > 0 ||
+		return len(n.LinkedStores) > 0 || n.State >= Draining && (len(n.UnreachableStores)+len(n.SilentHolders)+n.RetiredHolderCount > 0 ||
 			slices.ContainsFunc(n.Holders, func(id uint32) bool { return !t.isWorking(id) }))
 	})
 	return t

@@ -1,0 +1,137 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// countGetsOverSlowLinks returns how many of getCount gets of a Go client succeed once all links have had roundTrip for 30 s.
+func (s *scenario) countGetsOverSlowLinks(roundTrip time.Duration, getCount int) (successCount int) {
+	s.putValue(leftKey)
+	for _, from := range s.Nodes {
+		for _, to := range s.Nodes {
+			if from != to {
+				s.SetLinkDelay(from.Address, to.Address, roundTrip/2)
+			}
+		}
+	}
+	client := s.NewClient()
+	client.Timeout = 5 * time.Second
+	s.RunFor(30 * time.Second)
+	client.Get(leftKey, func(simulation.Value, *wire.Error) {}) // The cache learns the round trips.
+	s.RunFor(client.Timeout)
+	for range getCount {
+		client.Get(leftKey, func(_ simulation.Value, failure *wire.Error) {
+			if failure == nil {
+				successCount++
+			}
+		})
+		s.RunFor(client.Timeout)
+	}
+	return successCount
+}
+
+func TestGetsSucceedOverSlowLinks(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			require.Equal(t, 4, newScenario(t, simulation.Options{}).countGetsOverSlowLinks(roundTrip, 4))
+		})
+	}
+}
+
+// No store is degraded, because all disks are equally slow.
+func TestSlowDisksCauseNoFurtherElection(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{500 * time.Millisecond, 900 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{ReplicationFactor: 5})
+			stores := s.GetNodes(1, simulation.RoleStore)
+			setDiskDelay(delay, stores...)
+			defer setDiskDelay(time.Millisecond, stores...)
+			s.writer.Timeout = 10 * time.Second
+			for range 2 {
+				s.putValue(leftKey)
+				leader, term := s.getLeader(leftKey), s.getRoute(leftKey).Term
+				leader.CutPower()
+				s.waitForNewLeader(leftKey, leader)
+				require.Equal(t, term+1, s.getRoute(leftKey).Term)
+			}
+		})
+	}
+}
+
+// The pending stop makes every range count as short of voters, although all of them serve.
+func TestMaintenanceKeepsTheHoldersOfARangeThatSeemsUnavailable(t *testing.T) {
+	s := newScenario(t, simulation.Options{MachineCount: 6, StoreCount: 6, CacheCount: 3})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	cutPower(s.startMaintenance(forMachine("m6")))
+	cutPower([]*node{stores[2]})
+	s.RunFor(4 * time.Second)
+	stores[1].AnnounceStop()
+	s.RunFor(time.Second)
+	require.True(t, s.takesWrite(leftKey))
+	s.requireRefusal(forMachine("m4"), "would lack")
+	restartNodes(stores[1])
+}
+
+func TestRangeThatWaitsForABlockedRevocationIsListedAsUnavailable(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(leftKey)
+	witnesses := s.GetNodes(1, simulation.RoleWitness)
+	cutPower([]*node{witnesses[0], witnesses[1], s.readerCache})
+	s.requireNoWrite(leftKey, 20*time.Second)
+	status := s.getRangeStatus(leftKey)
+	require.Equal(t, "unavailable", status.State)
+	require.True(t, status.MayBeReadable)
+	require.EqualValues(t, 1, s.getCellStatus(1).UnavailableRangeCount)
+
+	witnesses[0].Start()
+	s.putValue(leftKey)
+	s.RunFor(time.Second)
+	require.Zero(t, s.getCellStatus(1).UnavailableRangeCount)
+}
+
+// newScenarioWithDistantRange returns the voters of the range of leftKey, its leader first. None of them runs the controller.
+func newScenarioWithDistantRange(t *testing.T) (s *scenario, voters []*node) {
+	s = newScenario(t, simulation.Options{StoreCount: 6})
+	voters = s.getSpareStores(leftKey)
+	s.requireSuccess(s.startMove(leftKey, voters...))
+	s.RunFor(settleDelay)
+	if s.getLeader(leftKey) != voters[0] {
+		s.transferLeadership(s.getRoute(leftKey), voters[0])
+	}
+	return s, voters
+}
+
+func (s *scenario) isListedAsServing(key string) bool {
+	state, status := s.getRangeStatus(key).State, s.getCellStatus(1)
+	isServing := state != "unavailable" && state != "leaderless"
+	require.Equal(s.t, isServing, status.UnavailableRangeCount+status.LeaderlessRangeCount == 0)
+	return isServing
+}
+
+func TestRangeThatServesThroughStoresCutOffFromTheControllerIsListedAsServing(t *testing.T) {
+	t.Parallel()
+	for _, cutOffIndexes := range [][]int{{0}, {0, 1}, {1, 2}} {
+		t.Run(fmt.Sprint(cutOffIndexes), func(t *testing.T) {
+			s, voters := newScenarioWithDistantRange(t)
+			for _, index := range cutOffIndexes {
+				s.setLinkPartition(s.getControllerStore(), voters[index], true)
+			}
+			s.RunFor(8 * time.Second)
+			require.True(t, s.takesWrite(leftKey))
+			require.True(t, s.isListedAsServing(leftKey))
+
+			cutPower(voters[:2])
+			s.RunFor(4 * time.Second)
+			require.False(t, s.isListedAsServing(leftKey))
+		})
+	}
+}
