@@ -13,6 +13,8 @@ const (
 	urgentSyncTicks = 7
 	// After stalledSyncTicks, the disk is down.
 	stalledSyncTicks = 20
+	// StalledSyncLatency is the duration of stalledSyncTicks.
+	StalledSyncLatency = stalledSyncTicks * TickInterval
 )
 
 // DiskMeter measures the syncs of a store's log. It counts a running one in ticks, so that a pause of the

@@ -67,6 +67,19 @@ func TestSlowDisksCauseNoFurtherElection(t *testing.T) {
 	}
 }
 
+func TestEndedDiskStallDelaysNoElection(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	for _, store := range stores {
+		store.Process.SetWorkStalled(true)
+	}
+	s.requireNoWrite(leftKey, 20*time.Second)
+	for _, store := range stores {
+		store.Process.SetWorkStalled(false)
+	}
+	s.requireWriteWithin(leftKey, 2*time.Second)
+}
+
 // The pending stop makes every range count as short of voters, although all of them serve.
 func TestMaintenanceKeepsTheHoldersOfARangeThatSeemsUnavailable(t *testing.T) {
 	s := newScenario(t, simulation.Options{MachineCount: 6, StoreCount: 6, CacheCount: 3})

@@ -156,12 +156,17 @@ func (t *Tracker) IsDegraded(storeID uint32) bool {
 	return t.findPeer(storeID).link.GetHeartbeat().IsDegraded
 }
 
-// GetSyncLatency returns the duration of the last sync of a live store, or 0 if its release reports none.
+// GetSyncLatency returns the duration of the last sync of a live store. It returns 0 if its release reports none, and
+// after a stall, which says nothing about the next sync.
 func (t *Tracker) GetSyncLatency(storeID uint32) time.Duration {
-	if t.isSelf(storeID) {
-		return t.config.Monitor.Disk.GetLatency()
+	latency := t.config.Monitor.Disk.GetLatency()
+	if !t.isSelf(storeID) {
+		latency = time.Duration(t.findPeer(storeID).link.GetHeartbeat().GetSyncLatencyNanoseconds())
 	}
-	return time.Duration(t.findPeer(storeID).link.GetHeartbeat().GetSyncLatencyNanoseconds())
+	if latency >= health.StalledSyncLatency {
+		return 0
+	}
+	return latency
 }
 
 // IsRetained reports whether a local descriptor or a call of RetainStore names storeID, which must be a peer.
