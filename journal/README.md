@@ -550,6 +550,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Two stalled batches filled the gate](bugs/stalled-batches-fill-gate.md)
 - [All caches failed `/readyz` while the system range could not commit](bugs/stalled-controller-unreadies-caches.md)
 - [Stalled pages kept their items without a reservation](bugs/stalled-page-keeps-items.md)
+- [A store that lost most of its CPU time kept its ranges](bugs/starved-store-keeps-its-ranges.md)
 - [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bugs/status-calls-dead-range-healthy.md)
 - [`status` showed a healthy cell that took no put](bugs/status-hides-full-disk.md)

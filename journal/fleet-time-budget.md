@@ -60,7 +60,7 @@ They are in the order in which they ran, with the run of 60 s after the first. A
 
 **The hot prefix misses its target,** with 88 and 83% served against 99%. Both floods were meant for different cells, and both landed in the last one. In the first, a machine without a replica lost 38% to its host, so the three flooded caches kept a quarter of the puts. In the second, one replica's machine lost 36%, and the range changed its leader. The others' get p99 in the median second rose from 195 to 276 ms and from 173 to 283, over all cells. All 20,444 errors were those of generators on busy hosts. [The bug's entry](bugs/ascending-keys-stay-in-one-range.md) has the changes and the runs on two cells.
 
-**The zone's loss cost 333 errors,** 2 to 3 s after it began. It was a partition of at least 10 s, and the worst second had a write p99 of 1.1 s. One store was killed for good and declared dead after 30 s, and another was killed for 6 s. Neither cost an error. The other errors were not injected: 10,800 were refusals of one generator with 45% steal, and most of the rest were in a cell where one machine lost 62 to 86% to its host for 10 s. That store still answered heartbeats, and writes of its cell took up to 5 s until ranges had moved off it. Why its leaders were not handed off sooner was not traced.
+**The zone's loss cost 333 errors,** 2 to 3 s after it began. It was a partition of at least 10 s, and the worst second had a write p99 of 1.1 s. One store was killed for good and declared dead after 30 s, and another was killed for 6 s. Neither cost an error. The other errors were not injected: 10,800 were refusals of one generator with 45% steal, and most of the rest were in a cell where one machine lost 62 to 86% to its host for 10 s. That store still answered heartbeats, and writes of its cell took up to 5 s until ranges had moved off it. A later test on one machine showed [why its leaders were not handed off sooner](bugs/starved-store-keeps-its-ranges.md).
 
 Controllers suspected only the stores that were killed or cut off. They moved 173 ranges for load in six minutes, 161 of them within a cell, and 32 in the run of 60 s.
 

@@ -32,7 +32,7 @@ const (
 )
 
 // Monitor rates the links, the disk and the clock of one store. It notices that the store answers and still makes a bad
-// leader: its clock, round trips or syncs set it apart from a majority of the stores, its process is paused most of the
+// leader: its clock, round trips, syncs or the lag of its loop set it apart from a majority of the stores, its process is paused most of the
 // time, or it has a corrupt file.
 //
 // Such a degradation is only a preference among stores that can lead, so a cell in which all stores are degraded works as if none were.
@@ -42,6 +42,8 @@ type Monitor struct {
 	Disk   DiskMeter
 	links  []*Link
 	pauses pauseMeter
+	// Requests counts the work that a hand-off would pass on.
+	Requests RequestMeter
 
 	// uptime advances by TickInterval per tick, so it omits the pauses of the process.
 	uptime        time.Duration
@@ -76,9 +78,10 @@ func (m *Monitor) Tick(now time.Duration, isCorrupt, isLeader func() bool) (must
 	for _, link := range m.links {
 		link.timer.tick()
 	}
-	isUrgent := m.Disk.runningTicks >= urgentSyncTicks && m.HasSlowDisk() && isLeader()
+	isUrgent := (m.Disk.runningTicks >= urgentSyncTicks && m.HasSlowDisk() || m.pauses.meanLag >= urgentLag && m.isStarved()) && isLeader()
 	isIntervalEnd := m.uptime%(HeartbeatTicks*TickInterval) == 0
 	if isIntervalEnd {
+		m.Requests.endInterval(now - m.pauses.intervalStartedAt)
 		m.pauses.recordInterval(now)
 		for _, link := range m.links {
 			link.delays.endInterval(m.pauses.isLate(now))
@@ -114,7 +117,7 @@ func (m *Monitor) updateFaults(isCorrupt bool) {
 	addFault(wire.StoreFault_STORE_FAULT_WRONG_CLOCK, m.holdsForMajority(func(link *Link) bool {
 		return link.hasClock() && link.getClockOffset().Abs() > maxClockOffset
 	}))
-	addFault(wire.StoreFault_STORE_FAULT_PAUSES, m.pauses.isMostlyPaused())
+	addFault(wire.StoreFault_STORE_FAULT_PAUSES, m.pauses.isMostlyPaused() || m.isStarved())
 	addFault(wire.StoreFault_STORE_FAULT_CORRUPT_FILE, isCorrupt)
 }
 
@@ -181,6 +184,7 @@ func (m *Monitor) FillHeartbeat(heartbeat *wire.StoreHeartbeat, link *Link, now 
 	heartbeat.UnixNanoseconds, heartbeat.ReceiverLagNanoseconds = wallTime.UnixNano(), int64(link.lag)
 	heartbeat.PeakReceiverLagNanoseconds = link.delays.takePeakLag(link.lag, m.pauses.isLate(now))
 	heartbeat.SyncLatencyNanoseconds = new(int64(m.Disk.GetLatency()))
+	heartbeat.LoopLagMicroseconds, heartbeat.RequestsPerSecond = new(uint32(max(m.pauses.meanLag, 0).Microseconds())), uint32(m.Requests.perSecond)
 }
 
 // NewReport returns what the controller needs. It has the links for which isNeeded holds, because other stores need not answer.

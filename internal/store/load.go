@@ -117,7 +117,12 @@ func (m *loadMonitor) recordWrite(l *leadership, key []byte) {
 	m.markResized(l)
 }
 
-// recordRead is readpath.Config.OnLoad.
+// recordOwnRead is readpath.Config.OnLoad.
+func (m *loadMonitor) recordOwnRead(rangeID uint64, key []byte, cost int, isShared bool) {
+	m.monitor.Requests.Add(cost)
+	m.recordRead(rangeID, key, cost, isShared)
+}
+
 func (m *loadMonitor) recordRead(rangeID uint64, key []byte, cost int, isShared bool) {
 	switch r := m.replicas.get(rangeID); {
 	case r == nil:

@@ -77,6 +77,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 	batch := p.nextBatch
 	p.nextBatch = takeWriteBatch()
 	batch.fill(c, request.Writes)
+	p.monitor.Requests.Add(len(request.Writes))
 	batch.rangeID, batch.cost, batch.arrivedAt = request.RangeId, 0, p.loop.Now()
 	for _, write := range batch.writes {
 		batch.cost += getWriteCost(write)

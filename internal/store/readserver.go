@@ -29,7 +29,7 @@ func newReadServer(shared *resources, readIndexBatcher *readIndexBatcher, applie
 	s.source = readpath.NewSource(readpath.Config{
 		Loop: s.loop, Engine: s.engine, Machine: s.machine, WorkerCount: s.config.WorkerCount,
 		MaxLookupBytes: getMaxLookupBytes(memoryBytes), MaxPageBytes: getMaxPageBytes(memoryBytes), PageCacheBytes: getPageCacheBytes(memoryBytes),
-		OnWait: s.expediteApply, OnLoad: load.recordRead, LookupWaits: &load.lookupWaits,
+		OnWait: s.expediteApply, OnLoad: load.recordOwnRead, LookupWaits: &load.lookupWaits,
 		CountShed: s.metrics.countShed, Reads: s.metrics.reads, Errors: s.metrics.readErrors, Logger: s.logger,
 	})
 	s.reader, s.onDone = s.source.NewReader(s.loop), s.reply

@@ -21,7 +21,8 @@ These were rejected by reasoning, and not built. The allowance is instead twice 
 
 A first version stopped throttling whenever the lag fell below half of the window. The backlog in the queue then passed within one tick, and pushed the follower out of the log again. So the throttle stays for a second after it has last blocked a write. A second one overshot its window by the entries that were on their way to the quorum, so those count against it too.
 
-An independent model-run test then found that a disk with syncs of 500 ms held a new load to the least allowance. An entry waits there for up to two syncs, which exceeded the fixed window, so each round shrank the rate and the window with it. The window now also covers twice the time between two falls of the lag. With 4 KB objects in one range, such a follower takes about 1,000 puts per second, which by the code is the limit of Raft's 4 MiB in flight.
+An independent model-run test then found that a disk with syncs of 500 ms held a new load to the least allowance. An entry waits there for up to two syncs, which exceeded the fixed window, so each round shrank the rate and the window with it. The window now also covers twice the time between two falls of the lag. With 4 KB objects in one range, such a follower then took about 1,000 of 2,000 puts per second, which was the limit of Raft's 4 MiB in flight.
+So a follower that the quorum is ahead of may now have twice the bytes of its round trip in flight, up to 32 MiB. In one run each, all 2,000 were then served beside syncs of 500 ms, and from the ninth second on beside syncs of 800 ms.
 
 **Result.** In the same test on real processes, the follower installs no snapshot, and no put of the quiet account fails, also after the kill. That held in three runs of three. The main workload at 30,000 per second had no error beside a slow disk of 10 s or a pause of 3 s.
 
@@ -29,4 +30,4 @@ An independent model-run test then found that a disk with syncs of 500 ms held a
 
 **What remains.** A steady load can outrun a voter, by design, and the range then counts as under-replicated. So can a flood of so many accounts that each stays within its allowance, and one that the store has served without a wait for several seconds before the voter slowed down. Imports and restores are not held back.
 
-**Tests.** `TestFloodBesideASlowFollowerDoesNotProlongTheLossOfTheLeader`, `TestLastingFloodRunsAtTheSpeedOfASlowFollowerAndFailsNoQuietAccount`, `TestFloodLetsAReturningFollowerCatchUp`, `TestFollowerWithSlowSyncsLimitsNoAccount`, `TestSteadyLoadThatOutrunsAFollowerIsServedAndCountsAsUnderReplicated` and `TestStatusCountsAVoterThatLacksAnOldEntryAsUnderReplicated`.
+**Tests.** `TestFloodBesideASlowFollowerDoesNotProlongTheLossOfTheLeader`, `TestLastingFloodRunsAtTheSpeedOfASlowFollowerAndFailsNoQuietAccount`, `TestFloodLetsAReturningFollowerCatchUp`, `TestFollowerWithSlowSyncsLimitsNoAccount`, `TestFollowerWithALongRoundTripTakesMoreThanTheUsualWindow`, `TestSteadyLoadThatOutrunsAFollowerIsServedAndCountsAsUnderReplicated` and `TestStatusCountsAVoterThatLacksAnOldEntryAsUnderReplicated`.

@@ -13,7 +13,7 @@ var faultDescriptions = map[wire.StoreFault]string{
 	wire.StoreFault_STORE_FAULT_SLOW_DISK:           "its disk is slow",
 	wire.StoreFault_STORE_FAULT_SLOW_LINKS:          "its links to most stores are slow",
 	wire.StoreFault_STORE_FAULT_WRONG_CLOCK:         "its clock is wrong",
-	wire.StoreFault_STORE_FAULT_PAUSES:              "its process is paused most of the time",
+	wire.StoreFault_STORE_FAULT_PAUSES:              "its process is paused most of the time, or lacks CPU time",
 	wire.StoreFault_STORE_FAULT_CORRUPT_FILE:        "it has a corrupt file",
 	wire.StoreFault_STORE_FAULT_UNDELIVERED_ENTRIES: "its large packets do not arrive",
 }

@@ -172,8 +172,16 @@ func TestSlowFollowerIsSentOneWindowAndNoEntryTwice(t *testing.T) {
 
 // During each round trip of follower 3, the others commit twice its least window.
 func TestFollowerWithALongRoundTripCatchesUp(t *testing.T) {
-	const entryBytes = 32 << 10
-	const entriesPerRound = 2 * catchUpBytes / entryBytes
+	requireCatchUp(t, 2*catchUpBytes, 32<<10)
+}
+
+func TestFollowerWithALongRoundTripTakesMoreThanTheUsualWindow(t *testing.T) {
+	requireCatchUp(t, 2*maxInflightBytes, 512<<10)
+}
+
+// requireCatchUp proposes roundBytes in each round trip of follower 3, which misses the first ones.
+func requireCatchUp(t *testing.T, roundBytes, entryBytes int) {
+	entriesPerRound, data := roundBytes/entryBytes, make([]byte, entryBytes-EntryOverheadBytes)
 	g := newTestGroup(t, 3)
 	leader := g.elect(1)
 	var responses []Message
@@ -189,7 +197,7 @@ func TestFollowerWithALongRoundTripCatchesUp(t *testing.T) {
 		}
 		leader.sendHeartbeats()
 		for range entriesPerRound {
-			leader.Propose(make([]byte, entryBytes-EntryOverheadBytes))
+			leader.Propose(data)
 			g.settleMatching(isDelivered)
 		}
 	}

@@ -4,6 +4,9 @@ const (
 	maxAppendBytes = 32 << 10
 	// maxInflightBytes bounds what a follower has been sent and has not acknowledged.
 	maxInflightBytes = 4 << 20
+	// That would limit a follower with slow syncs to a rate below its disk's. So one that the quorum is ahead of gets
+	// roundTripFactor times the bytes that are proposed in its round trip, up to maxExtendedInflightBytes.
+	roundTripFactor, maxExtendedInflightBytes = 2, 32 << 20
 	// A follower that catches up gets only catchUpBytes, because encoding a whole window at once delays the
 	// leader's requests. catchUpFactor times the bytes that are proposed in a round trip are added, so that it gains on
 	// any write rate. That round trip is its own, or the quorum's if that is longer.
@@ -31,11 +34,15 @@ func (n *Node) sendEntries(follower *progress) (isSent bool) {
 }
 
 func (n *Node) getWindowBytes(follower *progress) int {
+	maxBytes := maxInflightBytes
+	if follower.matchIndex < n.log.Commit {
+		maxBytes = max(maxBytes, min(roundTripFactor*follower.roundBytes, maxExtendedInflightBytes))
+	}
 	if follower.sentIndex >= n.log.Commit {
-		return maxInflightBytes
+		return maxBytes
 	}
 	uncommittedBytes := n.log.lastOffset - n.log.getOffset(n.log.Commit)
-	return min(catchUpBytes+catchUpFactor*max(uncommittedBytes, follower.roundBytes), maxInflightBytes)
+	return min(catchUpBytes+catchUpFactor*max(uncommittedBytes, follower.roundBytes), maxBytes)
 }
 
 // sendEmptyAppend carries the commit index. The follower rejects it if it lacks an entry that was sent.

@@ -290,8 +290,11 @@ type StoreHeartbeat struct {
 	HasPositionHolders bool `protobuf:"varint,70,opt,name=has_position_holders,json=hasPositionHolders,proto3" json:"has_position_holders,omitempty"`
 	// The duration of the sender's last sync of its log, or of the running one if that is longer. Unset from version 4.
 	SyncLatencyNanoseconds *int64 `protobuf:"varint,200,opt,name=sync_latency_nanoseconds,json=syncLatencyNanoseconds,proto3,oneof" json:"sync_latency_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// How long the sender's ticks have recently waited for its loop, and the rate of reads and writes that caches send it. Unset before version 6.
+	LoopLagMicroseconds *uint32 `protobuf:"varint,26,opt,name=loop_lag_microseconds,json=loopLagMicroseconds,proto3,oneof" json:"loop_lag_microseconds,omitempty"`
+	RequestsPerSecond   uint32  `protobuf:"varint,27,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
@@ -439,6 +442,20 @@ func (x *StoreHeartbeat) GetHasPositionHolders() bool {
 func (x *StoreHeartbeat) GetSyncLatencyNanoseconds() int64 {
 	if x != nil && x.SyncLatencyNanoseconds != nil {
 		return *x.SyncLatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetLoopLagMicroseconds() uint32 {
+	if x != nil && x.LoopLagMicroseconds != nil {
+		return *x.LoopLagMicroseconds
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetRequestsPerSecond() uint32 {
+	if x != nil {
+		return x.RequestsPerSecond
 	}
 	return 0
 }
@@ -2184,7 +2201,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"ReadSample\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04cost\x18\x03 \x01(\rR\x04cost\"\xac\a\n" +
+	"\x04cost\x18\x03 \x01(\rR\x04cost\"\xaf\b\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -2206,9 +2223,12 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0elive_store_ids\x18\x14 \x03(\rR\fliveStoreIds\x12F\n" +
 	"\x1dpeak_receiver_lag_nanoseconds\x18\x19 \x01(\x12H\x00R\x1apeakReceiverLagNanoseconds\x88\x01\x01\x120\n" +
 	"\x14has_position_holders\x18F \x01(\bR\x12hasPositionHolders\x12>\n" +
-	"\x18sync_latency_nanoseconds\x18\xc8\x01 \x01(\x03H\x01R\x16syncLatencyNanoseconds\x88\x01\x01B \n" +
+	"\x18sync_latency_nanoseconds\x18\xc8\x01 \x01(\x03H\x01R\x16syncLatencyNanoseconds\x88\x01\x01\x127\n" +
+	"\x15loop_lag_microseconds\x18\x1a \x01(\rH\x02R\x13loopLagMicroseconds\x88\x01\x01\x12.\n" +
+	"\x13requests_per_second\x18\x1b \x01(\rR\x11requestsPerSecondB \n" +
 	"\x1e_peak_receiver_lag_nanosecondsB\x1b\n" +
-	"\x19_sync_latency_nanoseconds\"k\n" +
+	"\x19_sync_latency_nanosecondsB\x18\n" +
+	"\x16_loop_lag_microseconds\"k\n" +
 	"\fDiskShortage\x128\n" +
 	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
 	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xa1\x06\n" +

@@ -101,6 +101,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.IsReplicating = m.IsReplicating
 	r.DiskShortage = m.DiskShortage.CloneVT()
 	r.HasPositionHolders = m.HasPositionHolders
+	r.RequestsPerSecond = m.RequestsPerSecond
 	if rhs := m.ReachableWitnessIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -118,6 +119,10 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	if rhs := m.SyncLatencyNanoseconds; rhs != nil {
 		tmpVal := *rhs
 		r.SyncLatencyNanoseconds = &tmpVal
+	}
+	if rhs := m.LoopLagMicroseconds; rhs != nil {
+		tmpVal := *rhs
+		r.LoopLagMicroseconds = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -955,6 +960,12 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		}
 	}
 	if p, q := this.PeakReceiverLagNanoseconds, that.PeakReceiverLagNanoseconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.LoopLagMicroseconds, that.LoopLagMicroseconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RequestsPerSecond != that.RequestsPerSecond {
 		return false
 	}
 	if this.HasPositionHolders != that.HasPositionHolders {
@@ -2477,6 +2488,20 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.RequestsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestsPerSecond))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.LoopLagMicroseconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LoopLagMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.PeakReceiverLagNanoseconds != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.PeakReceiverLagNanoseconds)<<1)^uint64((*m.PeakReceiverLagNanoseconds>>63))))
@@ -4550,6 +4575,12 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.PeakReceiverLagNanoseconds != nil {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.PeakReceiverLagNanoseconds))
 	}
+	if m.LoopLagMicroseconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LoopLagMicroseconds))
+	}
+	if m.RequestsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestsPerSecond))
+	}
 	if m.HasPositionHolders {
 		n += 3
 	}
@@ -6240,6 +6271,45 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.PeakReceiverLagNanoseconds = &v2
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopLagMicroseconds", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LoopLagMicroseconds = &v
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsPerSecond", wireType)
+			}
+			m.RequestsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasPositionHolders", wireType)
@@ -10872,6 +10942,45 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.PeakReceiverLagNanoseconds = &v2
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopLagMicroseconds", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LoopLagMicroseconds = &v
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsPerSecond", wireType)
+			}
+			m.RequestsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasPositionHolders", wireType)
