@@ -120,11 +120,7 @@ func run(options options) error {
 	}
 	if err == nil {
 		defer objects.Close()
-		// A store at its disk reserve refuses the claim, and needs this gateway's deletes and collector.
-		if err = objects.ClaimDirectory(ctx); errors.Is(err, client.ErrResourceExhausted) {
-			slog.Warn("could not claim the directory; the first upload will", "error", err)
-			err = nil
-		}
+		err = ignoreLackOfSpace(objects.ClaimDirectory(ctx))
 	}
 	if errors.Is(err, blobstore.ErrRestoredCluster) {
 		return fmt.Errorf("%w; run s3gateway --adopt once, on a copy of the directory if the other cluster is still needed", err)
@@ -146,6 +142,16 @@ func run(options options) error {
 	err = gateway.Serve(ctx, objects, options.gateway)
 	stop()
 	maintenance.Wait()
+	return err
+}
+
+// ignoreLackOfSpace takes the error of a claim. A store at its disk reserve refuses that, as does a full directory, and both need
+// this gateway's deletes and collector.
+func ignoreLackOfSpace(err error) error {
+	if errors.Is(err, client.ErrResourceExhausted) || blobstore.IsDiskFull(err) {
+		slog.Warn("could not claim the directory; the first upload will", "error", err)
+		return nil
+	}
 	return err
 }
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,4 +19,11 @@ func TestBlobsAreRetainedForAWeekUnlessRetentionIsSet(t *testing.T) {
 	parsed, err = parseOptions([]string{"--dir", "objects", "--retention", "0"})
 	require.NoError(t, err)
 	require.Zero(t, parsed.maintenance.Retention)
+}
+
+func TestStartToleratesOnlyALackOfSpaceForItsClaim(t *testing.T) {
+	for _, errorNumber := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EACCES} {
+		err := ignoreLackOfSpace(&os.LinkError{Op: "symlink", Err: errorNumber})
+		require.Equal(t, errorNumber == syscall.EACCES, err != nil, errorNumber)
+	}
 }

@@ -156,7 +156,7 @@ func (m *diskMonitor) getRangePressure(r *localReplica) wire.DiskPressure {
 
 func hasSpaceFor(write *wire.Write, pressure wire.DiskPressure) bool {
 	switch cost := writeop.Decode(write).GetCost(); {
-	case !cost.FreesSpace:
+	case !cost.FreesSpace && !writeop.IsRevisionUpdate(write):
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_PUTS
 	case cost.CopiesPrevious && !writeop.IsPlainVersionDeletion(write):
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES

@@ -9,8 +9,13 @@
 **Fix.** The directory has four preallocated files. After `ENOSPC`, an announcement overwrites one and renames it, and its removal renames it back.
 The names of empty files cannot hold a key of 1,024 bytes.
 
-**What is left.** Without a usable spare file the deletion still fails, because it would have no fence.
+At first a fifth announcement failed, and so did one of over 288 KiB. Now it waits for a file, and fences and removes an announcement that has held one for 2 s, which is safe at any time. A request
+or a page is divided into batches whose keys fit.
+
+A later independent model-run test found that a gateway did not start on a full directory, because the marker of its claim needs an inode. The start now leaves the claim to the first upload, as it does beside a full store.
+
+**What is left.** A directory that has been full since the upgrade has no spare file, and a file system that copies on write cannot overwrite one. The deletion then still fails, because it would have no fence.
 
 **Cost.** 1,152 KiB in each object directory.
 
-**Tests.** `TestConcurrentAnnouncementsOnAFullDiskUseAndReturnDistinctSpareFiles` and `TestKnownBugFullDiskRefusesAnAnnouncementWithoutASpareFile`.
+**Tests.** `TestConcurrentAnnouncementsOnAFullDiskUseAndReturnDistinctSpareFiles`, `TestAnnouncementsOnAFullDiskWaitForASpareFile`, `TestAnnouncementOnAFullDiskRevokesAnAbandonedOne`, `TestEachBatchOfDeletionsFitsIntoASpareFile`, `TestStartToleratesOnlyALackOfSpaceForItsClaim` and `TestKnownBugFullDiskRefusesAnAnnouncementWithoutASpareFile`.

@@ -10,9 +10,9 @@ that the rule keeps, so no later pass made it void.
 
 **Fix.** The fence runs before the deletion too, and a failure of the later one is an unknown outcome. A pass announces only what it has selected, and counts again.
 
-**What is left.** Until the next pass deletes the announced versions, a full store refuses the first fence, and nothing is deleted. Ignoring an old
-announcement would make the fence depend on clocks.
+Until the next pass, a full store then refused the first fence, so no version of that key could be deleted. Ignoring an old announcement would have made the fence depend on clocks.
+Instead a store now admits an `Update` that changes only the revision down to half of its reserve, like the deletion that it precedes.
 
 **Cost.** One more listing of a normally empty directory for each request that deletes versions, and a second count for each key with a version to expire.
 
-**Tests.** `TestFenceThatIsRefusedAfterAVersionDeleteIsNotReportedAsARefusal` and `TestKnownBugFullStoreRefusesAVersionDeleteUntilAnAbandonedExpiryIsRepeated`.
+**Tests.** `TestFenceThatIsRefusedAfterAVersionDeleteIsNotReportedAsARefusal`, `TestFenceThatIsRefusedBeforeAVersionDeleteDeletesNothing`, `TestFullStoreAcceptsAVersionDeleteAfterAnAbandonedExpiry` and `TestUpdateOfOnlyTheRevisionPassesAFullDiskLikeADeleteThatCopies`.

@@ -63,3 +63,19 @@ func TestKnownBugRestartOnAFullDiskForgetsABufferedResult(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, failure.GetCode())
 	require.Contains(t, failure.Message, "a full disk has not kept the first result")
 }
+
+func TestUpdateOfOnlyTheRevisionPassesAFullDiskLikeADeleteThatCopies(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	version := s.putObject(&zephyrv1.PutRequest{Key: leftKey, Versioning: zephyrv1.Versioning_VERSIONING_ENABLED}).Version
+	s.putObject(&zephyrv1.PutRequest{Key: leftKey, Versioning: zephyrv1.Versioning_VERSIONING_ENABLED})
+	newUpdate := func(attributes []byte) *wire.Message {
+		return method.Update.Wrap(&zephyrv1.UpdateRequest{
+			Bucket: simulation.Bucket, Key: leftKey, Version: &version, IfRevision: &version, RemoveMetadata: []string{"name"}, Attributes: attributes,
+		})
+	}
+	s.setFreeSpace(s.getLeader(leftKey), reserveBytes/4)
+	s.requireDiskFullError(newUpdate(nil))
+	s.setFreeSpace(s.getLeader(leftKey), reserveBytes*3/4)
+	s.requireDiskFullError(newUpdate([]byte("attributes")))
+	s.requireSuccess(s.startCall(s.writerCache, newUpdate(nil), callTimeout))
+}

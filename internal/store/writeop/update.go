@@ -112,6 +112,12 @@ func (u *update) changesOnlyRevision() bool {
 	return u.Arguments.IfRevision != 0 && len(u.Body) == 0 && change.Location == nil && change.Attributes == nil && !HasChangeLabel((*wire.Write)(u))
 }
 
+// IsRevisionUpdate reports whether write is an Update that changes only the revision. A front end may have to fence other writes
+// with one before it can delete, so it passes a full disk as a delete that copies its object does.
+func IsRevisionUpdate(write *wire.Write) bool {
+	return write.Arguments.GetUpdate() != nil && (*update)(write).changesOnlyRevision()
+}
+
 // mergeFields returns the fields of the updated body.
 func (u *update) mergeFields(current *zephyrv1.Object) *zephyrv1.PutRequest {
 	change := u.Arguments.Update

@@ -2,6 +2,7 @@ package blobstore
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -24,9 +25,13 @@ func (s *Store) getAnnouncementPath(name string) string {
 	return filepath.Join(s.directory, announcementDirectoryName, name)
 }
 
-// CreateAnnouncement returns once content is durable. topic must be valid within a file name.
-func (s *Store) CreateAnnouncement(topic string, content []byte) (name string, err error) {
-	return s.createAnnouncement(topic, content, writeNewFile)
+// Revoker makes an announcement with complete content void, and removes it.
+type Revoker func(context.Context, Announcement) error
+
+// CreateAnnouncement returns once content is durable. topic must be valid within a file name. On a full disk, it may wait for
+// other announcements until ctx ends, and call revoke for those that stay.
+func (s *Store) CreateAnnouncement(ctx context.Context, topic string, content []byte, revoke Revoker) (name string, err error) {
+	return s.createAnnouncement(ctx, topic, content, revoke, writeNewFile)
 }
 
 func writeNewFile(path string, content []byte) error {
@@ -40,10 +45,15 @@ func writeNewFile(path string, content []byte) error {
 }
 
 // createAnnouncement uses a spare file if createFile finds the disk full.
-func (s *Store) createAnnouncement(topic string, content []byte, createFile func(path string, content []byte) error) (name string, err error) {
+func (s *Store) createAnnouncement(
+	ctx context.Context, topic string, content []byte, revoke Revoker, createFile func(path string, content []byte) error,
+) (name string, err error) {
 	name = topic + "." + rand.Text()
 	err = createFile(s.getAnnouncementPath(name), content)
-	if isDiskFull(err) && s.moveSpareFile(s.getAnnouncementPath(name), content) {
+	if IsDiskFull(err) {
+		if spareErr := s.waitForSpareFile(ctx, s.getAnnouncementPath(name), content, revoke); spareErr != nil {
+			return "", errors.Join(err, spareErr)
+		}
 		err = nil
 	}
 	if err == nil {

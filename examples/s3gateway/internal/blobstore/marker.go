@@ -68,16 +68,38 @@ func (s *Store) RemoveEarlierMarkers(series string, current Marker) error {
 	return err
 }
 
-// GetOrigin returns a text that no copy of the directory's files has, and that outlasts a reboot. If the file system
-// has no creation times, it is GetIdentity. Unlike that, it is the same in a snapshot of the file system.
+// statx is a variable so that a test can hide the creation times.
+var statx = unix.Statx
+
+// fileOrigin is what a copy of a file cannot preserve.
+type fileOrigin struct {
+	inode uint64
+	// createdBy is the creation time if hasCreationTime is set, and otherwise that of the inode's last change.
+	createdBy       unix.StatxTimestamp
+	hasCreationTime bool
+}
+
+func (s *Store) readFileOrigin(name string) (fileOrigin, error) {
+	var status unix.Statx_t
+	err := statx(unix.AT_FDCWD, s.directory+"/"+name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &status)
+	if status.Mask&unix.STATX_BTIME == 0 {
+		return fileOrigin{inode: status.Ino, createdBy: status.Ctime}, err
+	}
+	return fileOrigin{inode: status.Ino, createdBy: status.Btime, hasCreationTime: true}, err
+}
+
+// GetOrigin returns a text that no copy of the directory's files has, and that outlasts a reboot. Unlike GetIdentity, it is
+// the same in a snapshot of the file system. Without creation times, it changes if the link of the owner gets another owner or name.
 func (s *Store) GetOrigin() (origin string) {
 	for _, name := range []string{".", ownerFileName} { // The directory may have been emptied and filled again.
-		var status unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, s.directory+"/"+name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &status)
-		if err != nil || status.Mask&unix.STATX_BTIME == 0 {
+		file, err := s.readFileOrigin(name)
+		if err != nil {
 			return s.GetIdentity()
 		}
-		origin += fmt.Sprintf("%d@%d.%09d;", status.Ino, status.Btime.Sec, status.Btime.Nsec)
+		if name == "." && !file.hasCreationTime { // Each marker changes the directory.
+			file.createdBy = unix.StatxTimestamp{}
+		}
+		origin += fmt.Sprintf("%d@%d.%09d;", file.inode, file.createdBy.Sec, file.createdBy.Nsec)
 	}
 	return origin
 }
@@ -95,11 +117,10 @@ func (s *Store) GetIdentity() string {
 
 // IsOriginalOf reports whether the directory has the inode of identity, which may be from an earlier boot, and its
 // marker with markerName was created before createdBefore. A copy of a marker has a later creation time than the
-// original. It returns false if the file system has no creation times.
+// original.
 func (s *Store) IsOriginalOf(identity, markerName string, createdBefore time.Time) bool {
-	var directory syscall.Stat_t
-	var marker unix.Statx_t
-	return syscall.Stat(s.directory, &directory) == nil && strings.HasSuffix(identity, fmt.Sprint(" ", directory.Ino)) &&
-		unix.Statx(unix.AT_FDCWD, filepath.Join(s.directory, markerName), unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &marker) == nil &&
-		marker.Mask&unix.STATX_BTIME != 0 && time.Unix(marker.Btime.Sec, int64(marker.Btime.Nsec)).Before(createdBefore)
+	directory, directoryErr := s.readFileOrigin(".")
+	marker, markerErr := s.readFileOrigin(markerName)
+	return directoryErr == nil && markerErr == nil && strings.HasSuffix(identity, fmt.Sprint(" ", directory.inode)) &&
+		time.Unix(marker.createdBy.Sec, int64(marker.createdBy.Nsec)).Before(createdBefore)
 }

@@ -2,11 +2,14 @@ package blobstore
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
+	"time"
 )
 
 // A full disk needs deletions to free its space, and some deletions need an announcement. So the subdirectory
@@ -16,13 +19,24 @@ const (
 	spareFileCount     = 4
 	// spareFileSize holds a page of a lifecycle pass: 256 keys of 1,024 bytes.
 	spareFileSize = 288 << 10
+	// MaxAnnouncementBytes is the largest content that a full disk takes.
+	MaxAnnouncementBytes = spareFileSize
+	// An announcement that has held a spare file for spareFileLease is revoked if another one needs it.
+	spareFileLease      = 2 * time.Second
+	spareFileRetryDelay = 5 * time.Millisecond
+)
+
+var (
+	errSpareFilesInUse = errors.New("other announcements use all spare files")
+	errNoSpareFile     = errors.New("no spare file is usable")
 )
 
 func (s *Store) getSparePath(name string) string {
 	return filepath.Join(s.directory, spareDirectoryName, name)
 }
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether err is due to a lack of blocks or inodes.
+func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
@@ -55,23 +69,55 @@ func (s *Store) AllocateSpareFiles() error {
 	for count := len(s.listSpareFiles()); err == nil && count < spareFileCount; count++ {
 		err = writeNewFile(s.getSparePath(rand.Text()), padToSpareFileSize(nil))
 	}
-	if isDiskFull(err) {
+	if IsDiskFull(err) {
 		return nil
 	}
 	return err
 }
 
-// moveSpareFile reports whether it has overwritten a spare file with content, and renamed it to targetPath.
-func (s *Store) moveSpareFile(targetPath string, content []byte) bool {
-	if len(content) > spareFileSize {
-		return false
-	}
-	for _, path := range s.listSpareFiles() {
-		if overwriteAndRename(path, targetPath, padToSpareFileSize(content)) == nil {
-			return true
+// waitForSpareFile repeats moveSpareFile while other announcements use all spare files.
+func (s *Store) waitForSpareFile(ctx context.Context, targetPath string, content []byte, revoke Revoker) error {
+	for {
+		err := s.moveSpareFile(targetPath, content)
+		if !errors.Is(err, errSpareFilesInUse) {
+			return err
+		}
+		for _, announcement := range s.listSpareFileUsers() {
+			if time.Since(announcement.CreatedAt).Abs() > spareFileLease {
+				err = errors.Join(err, revoke(ctx, announcement))
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(spareFileRetryDelay):
 		}
 	}
-	return false
+}
+
+// listSpareFileUsers returns none if their directory is unreadable.
+func (s *Store) listSpareFileUsers() []Announcement {
+	announcements, _ := s.ListAnnouncements()
+	return slices.DeleteFunc(announcements, func(announcement Announcement) bool { return !isSpareFile(s.getAnnouncementPath(announcement.Name)) })
+}
+
+// moveSpareFile overwrites a spare file with content, and renames it to targetPath.
+func (s *Store) moveSpareFile(targetPath string, content []byte) error {
+	if len(content) > spareFileSize {
+		return errNoSpareFile
+	}
+	paths, isInUse := s.listSpareFiles(), false
+	for _, path := range paths {
+		err := overwriteAndRename(path, targetPath, padToSpareFileSize(content))
+		if err == nil {
+			return nil
+		}
+		isInUse = isInUse || errors.Is(err, syscall.EWOULDBLOCK)
+	}
+	if isInUse || len(s.listSpareFileUsers()) > 0 || !slices.Equal(paths, s.listSpareFiles()) {
+		return errSpareFilesInUse
+	}
+	return errNoSpareFile
 }
 
 // overwriteAndRename fails if another call uses path. No path of a spare file is used twice.

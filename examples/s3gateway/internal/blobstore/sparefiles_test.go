@@ -2,10 +2,13 @@ package blobstore
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"os"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,7 +26,10 @@ func openBoundStore(t *testing.T) *Store {
 }
 
 func announceOnFullDisk(store *Store, content []byte) (name string, err error) {
-	return store.createAnnouncement("topic", content, func(string, []byte) error { return syscall.ENOSPC })
+	revoke := func(_ context.Context, announcement Announcement) error {
+		return store.RemoveAnnouncement(announcement.Name)
+	}
+	return store.createAnnouncement(context.Background(), "topic", content, revoke, func(string, []byte) error { return syscall.ENOSPC })
 }
 
 func TestConcurrentAnnouncementsOnAFullDiskUseAndReturnDistinctSpareFiles(t *testing.T) {
@@ -49,12 +55,37 @@ func TestConcurrentAnnouncementsOnAFullDiskUseAndReturnDistinctSpareFiles(t *tes
 	}
 }
 
-func TestKnownBugFullDiskRefusesAnAnnouncementWithoutASpareFile(t *testing.T) {
+func TestAnnouncementsOnAFullDiskWaitForASpareFile(t *testing.T) {
 	store := openBoundStore(t)
+	var writers sync.WaitGroup
+	for range 5 * spareFileCount {
+		writers.Go(func() {
+			if name, err := announceOnFullDisk(store, []byte("content")); assert.NoError(t, err) {
+				assert.NoError(t, store.RemoveAnnouncement(name))
+			}
+		})
+	}
+	writers.Wait()
+	require.Len(t, store.listSpareFiles(), spareFileCount)
+}
+
+func TestAnnouncementOnAFullDiskRevokesAnAbandonedOne(t *testing.T) {
+	store := openBoundStore(t)
+	var abandoned string
 	for range spareFileCount {
-		_, err := announceOnFullDisk(store, []byte("content"))
+		var err error
+		abandoned, err = announceOnFullDisk(store, []byte("content"))
 		require.NoError(t, err)
 	}
+	require.NoError(t, os.Chtimes(store.getAnnouncementPath(abandoned), time.Time{}, time.Now().Add(-2*spareFileLease)))
+	_, err := announceOnFullDisk(store, []byte("content"))
+	require.NoError(t, err)
+	require.NoFileExists(t, store.getAnnouncementPath(abandoned))
+}
+
+func TestKnownBugFullDiskRefusesAnAnnouncementWithoutASpareFile(t *testing.T) {
+	store := openBoundStore(t)
+	require.NoError(t, os.RemoveAll(store.getSparePath("")))
 	_, err := announceOnFullDisk(store, []byte("content"))
 	require.ErrorIs(t, err, syscall.ENOSPC, "the bug is fixed if the announcement succeeds")
 }

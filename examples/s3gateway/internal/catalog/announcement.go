@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -27,9 +28,21 @@ type announcedDeletion struct {
 	Revision uint64 `json:"revision"`
 }
 
+// countAnnounceable returns how many of the first items fit into one announcement, which is at least one if there are any.
+func countAnnounceable[Item any](items []Item, getKey func(Item) string) int {
+	byteCount := len("[]")
+	for index, item := range items {
+		encoded, _ := json.Marshal(announcedDeletion{getKey(item), math.MaxUint64, math.MaxUint64}) // It cannot fail for this type.
+		if byteCount += len(encoded) + len(","); byteCount > blobstore.MaxAnnouncementBytes && index > 0 {
+			return index
+		}
+	}
+	return len(items)
+}
+
 // announceDeletions announces those of records. The caller of withdraw must know that none can be applied any more.
 // After an error, withdraw does nothing.
-func (b *Bucket) announceDeletions(records []client.Object) (withdraw func(), _ error) {
+func (b *Bucket) announceDeletions(ctx context.Context, records []client.Object) (withdraw func(), _ error) {
 	if len(records) == 0 {
 		return func() {}, nil
 	}
@@ -41,7 +54,9 @@ func (b *Bucket) announceDeletions(records []client.Object) (withdraw func(), _ 
 	if err != nil {
 		return func() {}, err
 	}
-	name, err := b.catalog.blobs.CreateAnnouncement(b.namespace, content)
+	ctx, cancel := withTimeout(withoutWriteCheck(ctx))
+	defer cancel()
+	name, err := b.catalog.blobs.CreateAnnouncement(ctx, b.namespace, content, b.catalog.revokeAnnouncement)
 	if err != nil {
 		return func() {}, err
 	}
@@ -101,13 +116,21 @@ func (b *Bucket) changeRevision(ctx context.Context, deletion announcedDeletion)
 func (c *Catalog) expireAnnouncements(ctx context.Context, now time.Time) error {
 	announcements, firstErr := c.blobs.ListAnnouncements()
 	for _, announcement := range announcements {
-		if bucket := c.parseNamespace(announcement.Topic); bucket != nil && now.Sub(announcement.CreatedAt) > IntentLifetime {
-			err := bucket.fenceAnnouncement(ctx, announcement, nil)
-			if err == nil {
-				err = c.blobs.RemoveAnnouncement(announcement.Name)
-			}
-			firstErr = cmp.Or(firstErr, err)
+		if now.Sub(announcement.CreatedAt) > IntentLifetime {
+			firstErr = cmp.Or(firstErr, c.revokeAnnouncement(ctx, announcement))
 		}
 	}
 	return cmp.Or(firstErr, c.blobs.AllocateSpareFiles())
+}
+
+// revokeAnnouncement fences and removes announcement. That is safe at any time once its content is complete.
+func (c *Catalog) revokeAnnouncement(ctx context.Context, announcement blobstore.Announcement) error {
+	bucket := c.parseNamespace(announcement.Topic)
+	if bucket == nil {
+		return nil
+	}
+	if err := bucket.fenceAnnouncement(ctx, announcement, nil); err != nil {
+		return err
+	}
+	return c.blobs.RemoveAnnouncement(announcement.Name)
 }

@@ -30,7 +30,7 @@ var ErrIncompleteDirectory = errors.New("the object directory is an incomplete c
 func (c *Catalog) verifyCompleteness(ctx context.Context, generation *client.Object) error {
 	origin := c.blobs.GetOrigin()
 	expected, actual := generation.UserMetadata[originField], origin
-	if expected == "" { // An earlier release has written the generation.
+	if expected == "" || expected == generation.UserMetadata[identityField] { // Its writer knew no origin, like an earlier release.
 		expected, actual = generation.UserMetadata[identityField], c.blobs.GetIdentity()
 		if c.blobs.IsOriginalOf(expected, string(generation.Location), generation.ModifiedAt.Add(maxClockOffset)) {
 			return nil

@@ -113,6 +113,7 @@ func (b *Bucket) applyDeletions(ctx context.Context, deletions []Deletion, start
 }
 
 // splitBatch selects what one Batch may have for each key: a deletion of the current object, or those of distinct versions.
+// Their keys fit into one announcement.
 func splitBatch(attempts []*deletionAttempt) (selected, deferred []*deletionAttempt) {
 	type target struct{ key, versionID string }
 	usedKeys, usedTargets := map[string]bool{}, map[target]bool{}
@@ -124,7 +125,8 @@ func splitBatch(attempts []*deletionAttempt) (selected, deferred []*deletionAtte
 			selected, usedKeys[named.key], usedTargets[named] = append(selected, attempt), true, true
 		}
 	}
-	return selected, deferred
+	count := countAnnounceable(selected, func(attempt *deletionAttempt) string { return attempt.Key })
+	return selected[:count], slices.Concat(selected[count:], deferred)
 }
 
 func forEachAttempt(attempts []*deletionAttempt, work func(*deletionAttempt)) {
@@ -183,7 +185,7 @@ func (b *Bucket) announceAttempts(ctx context.Context, attempts []*deletionAttem
 			targets = append(targets, *attempt.target)
 		}
 	}
-	withdraw, err := b.announceDeletions(targets)
+	withdraw, err := b.announceDeletions(ctx, targets)
 	if err == nil && len(targets) > 0 {
 		if b, err = b.readCurrent(ctx); err == nil && b.Versioning != 0 {
 			err = client.ErrResourceExhausted

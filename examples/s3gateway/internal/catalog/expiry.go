@@ -163,8 +163,9 @@ func (e ruleExecution) deleteScanned(
 		}
 		return page.Objects, page.NextPageToken, nil
 	}) {
-		if err == nil {
-			err = e.deletePage(ctx, request, items, selectExpired)
+		for err == nil && len(items) > 0 {
+			count := countAnnounceable(items, func(scanned client.ScannedObject) string { return scanned.Object.Key })
+			items, err = items[count:], e.deletePage(ctx, request, items[:count], selectExpired)
 		}
 		if err != nil {
 			return err
@@ -188,7 +189,7 @@ func (e ruleExecution) deletePage(
 			targets = append(targets, scanned.Object)
 		}
 	}
-	withdraw, err := e.bucket.announceDeletions(targets)
+	withdraw, err := e.bucket.announceDeletions(ctx, targets)
 	if err == nil && len(targets) > 0 {
 		page, err = selectExpired(page)
 	}

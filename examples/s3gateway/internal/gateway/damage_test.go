@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -238,12 +239,18 @@ func TestDamagedFileDoesNotKeepAGatewayFromItsOwnDirectoryAfterARebootAndAnUpgra
 	f.openCatalog(interceptedMetadata{})
 }
 
-// Without creation times, the origin is the identity, which a reboot changes.
-func TestKnownBugDamagedFileStopsAGatewayAfterARebootWithoutCreationTimes(t *testing.T) {
+// The generation's time is the store's, so the marker of a gateway whose clock is ahead looks like a later copy.
+func TestKnownBugDamagedFileStopsAGatewayWhoseClockWasAheadAfterARebootAndAnUpgrade(t *testing.T) {
 	f := newFixture(t)
 	f.putObject("key", "body")
 	require.NoError(t, os.WriteFile(f.findFiles("body")[0], []byte("bodz"), 0o600))
-	f.simulateReboot("previous-boot 1 2")
-	_, err := catalog.Open(t.Context(), f.dialZephyr(), f.directory)
+	f.simulateReboot("")
+	generation, err := f.dialZephyr().Get(t.Context(), client.GetRequest{Bucket: settingsNamespace, Key: "generation"})
+	require.NoError(t, err)
+	_, err = f.dialZephyr().Put(t.Context(), client.PutRequest{
+		Bucket: settingsNamespace, Key: "generation", Location: generation.Location, UserMetadata: generation.UserMetadata, ModifiedAt: generation.ModifiedAt.Add(-time.Minute),
+	})
+	require.NoError(t, err)
+	_, err = catalog.Open(t.Context(), f.dialZephyr(), f.directory)
 	require.ErrorIs(t, err, catalog.ErrIncompleteDirectory, "the bug is fixed if the gateway starts")
 }

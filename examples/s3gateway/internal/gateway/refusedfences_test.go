@@ -31,11 +31,26 @@ func (f *fixture) putExpiringHistory() (keptID string) {
 	return keptID
 }
 
-func TestKnownBugFullStoreRefusesAVersionDeleteUntilAnAbandonedExpiryIsRepeated(t *testing.T) {
+// A store at its disk reserve accepts an Update with if_revision that stores no field.
+func TestFullStoreAcceptsAVersionDeleteAfterAnAbandonedExpiry(t *testing.T) {
+	f := newFixture(t)
+	gateway, keptID := f.startGateway(interceptedMetadata{beforeCall: func(request any) error {
+		if update, isUpdate := request.(client.UpdateRequest); isUpdate && update.IfRevision != nil &&
+			update.Location == nil && update.Attributes == nil && len(update.SetMetadata) == 0 && update.ChangeLabel == "" {
+			return nil
+		}
+		return refusePuts(request)
+	}}), f.putExpiringHistory()
+	f.abandonExpiryPass()
+	require.Empty(t, f.deleteVersion(gateway, "key", keptID))
+	require.Equal(t, "key=latest key=oldest", f.readHistory())
+}
+
+func TestFenceThatIsRefusedBeforeAVersionDeleteDeletesNothing(t *testing.T) {
 	f := newFixture(t)
 	gateway, keptID := f.startGateway(interceptedMetadata{beforeCall: refusePuts}), f.putExpiringHistory()
 	f.abandonExpiryPass()
-	require.Equal(t, "SlowDown", f.deleteVersion(gateway, "key", keptID), "the bug is fixed if the delete succeeds")
+	require.Equal(t, "SlowDown", f.deleteVersion(gateway, "key", keptID))
 	require.Equal(t, "key=latest key=kept key=oldest", f.readHistory(), "a refusal must delete nothing")
 	f.applyRules(f.collector, 2)
 	require.Empty(t, f.deleteVersion(gateway, "key", keptID))
