@@ -78,7 +78,7 @@ func (m *Monitor) Tick(now time.Duration, isCorrupt, isLeader func() bool) (must
 	for _, link := range m.links {
 		link.timer.tick()
 	}
-	isUrgent := (m.Disk.runningTicks >= urgentSyncTicks && m.HasSlowDisk() || m.pauses.meanLag >= urgentLag && m.isStarved()) && isLeader()
+	isUrgent := (m.Disk.runningTicks >= urgentSyncTicks && m.HasSlowDisk() || m.pauses.lateTickCount >= urgentLateTicks && m.isStarved()) && isLeader()
 	isIntervalEnd := m.uptime%(HeartbeatTicks*TickInterval) == 0
 	if isIntervalEnd {
 		m.Requests.endInterval(now - m.pauses.intervalStartedAt)

@@ -15,6 +15,8 @@ const (
 	lateIntervalCount   = 10
 	// lagSmoothing is the inverse weight of a tick in meanLag.
 	lagSmoothing = 8
+	// maxSteadyLag is the most that one tick adds to steadyLag.
+	maxSteadyLag = 30 * time.Millisecond
 )
 
 // pauseMeter notices that this process does not run.
@@ -24,6 +26,8 @@ type pauseMeter struct {
 	tickedAt      time.Duration
 	// meanLag is how long a tick waits for the loop. It can be negative, because an idle store runs ticks together.
 	meanLag time.Duration
+	// steadyLag is like meanLag, but stays low if the loop catches up between long pauses.
+	steadyLag time.Duration
 	// pauseBalance is the recent time in pauses minus the running time, and at least 0.
 	pauseBalance      time.Duration
 	intervalStartedAt time.Duration
@@ -35,6 +39,7 @@ func (m *pauseMeter) recordTick(now time.Duration) {
 		m.lateTickCount = 0
 	}
 	m.meanLag += (min(now-m.tickedAt, maxIntervalDuration) - TickInterval - m.meanLag) / lagSmoothing
+	m.steadyLag += (min(now-m.tickedAt-TickInterval, maxSteadyLag) - m.steadyLag) / lagSmoothing
 	// Of the time between two ticks, one tick interval is running time.
 	m.pauseBalance += min(now-m.tickedAt, pauseBalanceLimit) - 2*TickInterval
 	m.pauseBalance, m.tickedAt = max(0, min(m.pauseBalance, maxPauseBalance)), now

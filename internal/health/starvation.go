@@ -12,9 +12,9 @@ const (
 	// stores. A hand-off also shortens that wait, so the fault lasts until it is below recoveredLag.
 	starvedLag, recoveredLag = 15 * time.Millisecond, 5 * time.Millisecond
 	starvedLagFactor         = 4
-	// From urgentLag on, a leader is excluded at once. Its ticks are then so rare that handOffDelay would outlast a write's deadline.
-	// No two pauses, however long, reach it.
-	urgentLag = 40 * time.Millisecond
+	// After urgentLateTicks in a row, a starved leader is excluded at once. Its ticks can be so rare that handOffDelay would
+	// outlast a write's deadline.
+	urgentLateTicks = 6
 	// The lag may be due to a flood, which would follow the leaderships, if the store has floodRateFactor times the requests of
 	// the others, and negligibleRate more per second.
 	floodRateFactor, negligibleRate = 2, 2000
@@ -43,7 +43,7 @@ func (m *Monitor) isStarved() bool {
 	if slices.Contains(m.causes, wire.StoreFault_STORE_FAULT_PAUSES) {
 		minLag = recoveredLag
 	}
-	return lag >= minLag && m.holdsForMajority(func(link *Link) bool {
+	return m.pauses.steadyLag >= minLag && m.holdsForMajority(func(link *Link) bool {
 		other := link.heartbeat
 		return other.LoopLagMicroseconds != nil && lag >= starvedLagFactor*time.Duration(*other.LoopLagMicroseconds)*time.Microsecond &&
 			m.Requests.perSecond <= floodRateFactor*float64(other.RequestsPerSecond)+negligibleRate

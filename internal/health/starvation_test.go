@@ -18,7 +18,7 @@ func TestStoreHandsOffOnlyIfItsLoopLagsUnderALoadThatOthersKeepUpWith(t *testing
 		maxDelay time.Duration
 	}{
 		"starved":          {lag: 20 * time.Millisecond, rate: otherRate, maxDelay: 3 * time.Second},
-		"nearly stopped":   {lag: 120 * time.Millisecond, rate: otherRate, maxDelay: time.Second},
+		"nearly stopped":   {lag: 120 * time.Millisecond, rate: otherRate, maxDelay: 1200 * time.Millisecond},
 		"busy host":        {lag: 10 * time.Millisecond, rate: otherRate},
 		"flooded":          {lag: 20 * time.Millisecond, rate: 3 * otherRate},
 		"all stores lag":   {lag: 20 * time.Millisecond, otherLag: 10 * time.Millisecond, rate: otherRate},

@@ -11,7 +11,8 @@ heartbeats stayed punctual while requests waited in their sockets for seconds. T
 **Fix.** The mean wait of a tick for the loop was 10 to 90 ms on that store, and under 2 ms on the others. Heartbeats now carry that figure, and a store whose own is 15 ms and four times that of most others [hands off](../../docs/health.md#the-monitor).
 A flood can also make a loop late, and would follow the leaderships. So heartbeats carry the rate of requests too, and the rule does not apply to a store with over twice that of the others.
 
-The first form still cost about 300 puts their deadline when the store ran for 1 ms in 41. The monitor counts its delay in ticks, which then took 170 ms each. A lag of 40 ms therefore excludes a leader at once.
+The first form still cost about 300 puts their deadline when the store ran for 1 ms in 41. The monitor counts its delay in ticks, which then took 170 ms each. Six late ticks in a row therefore exclude a leader at once.
+The plain mean also moved the leader of `TestBusyHostCausesNoElection`, which catches up between long pauses. So one tick counts for at most 30 ms.
 
 | Rejected by reasoning | Why |
 | --- | --- |
@@ -19,7 +20,8 @@ The first form still cost about 300 puts their deadline when the store ran for 1
 | The CPU time of the loop's thread | Many guest kernels count stolen time as the thread's, and a loop changes its thread. |
 | The latency of the store's writes | It cannot tell a slow store from a flooded one, or from a slow follower. |
 
-**Result.** In one run each, no put failed with stops of 25 ms in a cell of six or of three, or with stops of 6 ms after every 0.2 ms. None failed in two runs with stops of 40 ms after every 1 ms. The slowest put took 1.1 s. It has not run on a fleet.
+**Result.** No put exceeded its deadline in one run each with stops of 25 ms after every 1.5 ms, of 6 after 0.2, and of 40 after 1. Another test shared the CPUs. The hand-off came after 2 to 4 s, and the slowest put took 2.3 s.
+In the first of those runs, 185 puts were refused before the hand-off. It has not run on a fleet.
 
 **Cost.** About 10 bytes per heartbeat, and one addition per request. The other stores lead the slow one's ranges.
 
