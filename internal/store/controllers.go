@@ -44,6 +44,7 @@ type hostedController struct {
 	host       *controllerHost
 	leader     *leadership
 	cell       uint32
+	bootstrap  *wire.Bootstrap
 	controller systemrange.Controller
 	// completions is in call order. A callback runs only once those before it have run.
 	completions []*completion
@@ -64,52 +65,68 @@ func (h *controllerHost) start(l *leadership) {
 	if !routing.IsSystem(d) || h.config.StartController == nil {
 		return
 	}
-	hosted := &hostedController{host: h, leader: l, cell: keys.GetSystemCell(d.StartKey)}
+	hosted := &hostedController{host: h, leader: l, cell: keys.GetSystemCell(d.StartKey), bootstrap: &wire.Bootstrap{}}
 	term := systemrange.Term{
-		Cell: hosted.cell, Number: l.GetTerm(), Host: h.self, Range: hosted, JoinAddresses: h.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
+		Cell: hosted.cell, Number: l.GetTerm(), Host: h.self, Range: hosted, JoinAddresses: h.config.JoinAddresses, Bootstrap: hosted.bootstrap,
 		IsAfterBoot: !h.hasHeardController, LearnEpochs: h.learnEpochs,
 	}
+	spansStart := slices.Concat(d.StartKey, []byte(systemrange.SpanPrefix))
+	spansEnd := keys.GetPrefixEnd(spansStart)
+	term.ReadSpans = func(done func([]systemrange.Record)) {
+		hosted.readRecords([]storage.Span{{Start: spansStart, End: spansEnd}}, done)
+	}
+	hosted.readRecords([]storage.Span{{Start: d.StartKey, End: spansStart}, {Start: spansEnd, End: d.EndKey}}, func(records []systemrange.Record) {
+		term.Records = records
+		hosted.controller = h.config.StartController(term)
+		h.hosted = append(h.hosted, hosted)
+	})
+}
+
+// readRecords passes the range's records in spans to done, unless the controller must not run any more. It repeats
+// a read that meets a damaged file.
+func (c *hostedController) readRecords(spans []storage.Span, done func([]systemrange.Record)) {
+	h, d := c.host, c.GetDescriptor()
+	var records []systemrange.Record
 	var damage *storage.SpanError
-	h.workers.MustRun("read a system range", func() error {
-		err := h.readRecords(d, &term)
-		if errors.As(err, &damage) {
+	h.workers.MustRun("read a system range", func() (err error) {
+		if records, err = c.scanRecords(d, spans); errors.As(err, &damage) {
 			return nil
 		}
 		return err
 	}, func() {
 		switch {
-		case l.HasEnded() || routing.IsOfEarlierEpoch(d, h.epochs):
+		case c.leader.HasEnded() || routing.IsOfEarlierEpoch(d, h.epochs):
 		case damage != nil:
-			h.logger.Error("a damaged file keeps the controller from starting", "controller", hosted.cell, "error", damage)
+			h.logger.Error("a damaged file keeps the controller from starting", "controller", c.cell, "error", damage)
 			h.loop.After(damagedRangeRetryDelay, func() {
-				if !l.HasEnded() {
-					h.start(l)
+				if !c.leader.HasEnded() {
+					c.readRecords(spans, done)
 				}
 			})
 		default:
-			hosted.controller = h.config.StartController(term)
-			h.hosted = append(h.hosted, hosted)
+			done(records)
 		}
 	})
 }
 
-// readRecords fills the bootstrap record and the records of term from the range of d. It runs on a worker.
-func (h *controllerHost) readRecords(d *wire.Descriptor, term *systemrange.Term) error {
-	source, err := h.machine.NewReader(apply.GetSpan(d))
+// scanRecords returns the records in spans of the range of d, and fills c.bootstrap if spans have it. It runs on a worker.
+func (c *hostedController) scanRecords(d *wire.Descriptor, spans []storage.Span) (records []systemrange.Record, err error) {
+	source, err := c.host.machine.NewReader(apply.GetSpan(d))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer source.Close()
-	term.Records = nil // of a failed attempt
 	var decodeErr error
-	err = source.ScanRaw(d.StartKey, d.EndKey, func(key, value []byte) {
-		if len(key) == len(d.StartKey) {
-			decodeErr = term.Bootstrap.UnmarshalVT(value)
-		} else {
-			term.Records = append(term.Records, systemrange.Record{Key: string(key[len(d.StartKey):]), Value: slices.Clone(value)})
-		}
-	})
-	return errors.Join(err, decodeErr)
+	for _, span := range spans {
+		err = errors.Join(err, source.ScanRaw(span.Start, span.End, func(key, value []byte) {
+			if len(key) == len(d.StartKey) {
+				decodeErr = c.bootstrap.UnmarshalVT(value)
+			} else {
+				records = append(records, systemrange.Record{Key: string(key[len(d.StartKey):]), Value: slices.Clone(value)})
+			}
+		}))
+	}
+	return records, errors.Join(err, decodeErr)
 }
 
 func (h *controllerHost) stop(l *leadership) {

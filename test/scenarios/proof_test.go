@@ -333,8 +333,8 @@ func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
 	}
 }
 
-// See journal/bugs/restart-waits-for-drained-witnesses.md.
-func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
+// TestCancelledDrainHidesNoRollback has the other history, in which the running nodes have the same disks.
+func TestRestartedCellWaitsForDrainedWitnessesThatStopWithIt(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
 	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
@@ -452,4 +452,19 @@ func TestReplacementWitnessesRevealARollback(t *testing.T) {
 // No running node knows of the lost write. See journal/bugs/outdated-witness.md.
 func TestBeyondFaultModelReplacedWitnessesVerifyARolledBackCell(t *testing.T) {
 	require.True(t, rollBackWitnessReplacement(t, false, true))
+}
+
+func TestRestartedCellDoesNotWaitForTheLeasesOfDrainedWitnesses(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 6, CacheCount: 3})
+	s.controller.stop()
+	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
+	s.drainWitnesses(drained)
+	s.RunFor(5 * time.Second)
+	// No revocation ends before the lease of the silent cache.
+	for _, n := range append(slices.Clone(drained), s.GetNodes(1, simulation.RoleCache)[2]) {
+		n.CutPower()
+	}
+	s.RunFor(5 * time.Second)
+	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
 }

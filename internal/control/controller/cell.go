@@ -23,6 +23,9 @@ type cellController struct {
 	// hasAllReports becomes true, for good, once every store has reported all its replicas or
 	// has been silent for the suspect timeout. Nothing is planned or removed before that.
 	hasAllReports bool
+	// hasLoadedSpans is false while directory lacks its spans, which can take longer than a lease. Until then the controller
+	// has no route and no tick, does not report to the root, and answers only the heartbeats of witnesses and caches.
+	hasLoadedSpans bool
 
 	events      *eventLog
 	directory   *directory
@@ -84,11 +87,20 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.replacements = newReplacementSet(c)
 	c.metrics.isLeader.Set(1)
 	c.maintenance.applyWindows()
+	return c
+}
+
+func (c *cellController) handleLoadedSpans() {
+	c.hasLoadedSpans = true
+	c.loop.Post(c.coverage.examineDirectory)
+	for _, attempt := range c.recoveries.attempts {
+		c.ranges.updateRoute(&wire.Route{Range: attempt.NewRange}) // The superseded replicas may be the first to report.
+	}
+	c.rootClient.scheduleReport(0)
 	event.Every(c.loop, tickInterval, func() bool {
 		c.tick()
 		return true
 	})
-	return c
 }
 
 func (c *cellController) tick() {
@@ -132,6 +144,10 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 	}
 	if control.GetHeartbeat().GetStore().GetHasHeardController() {
 		c.replacements.hasRunningStore = true
+	}
+	if role := control.GetHeartbeat().GetNode().GetRole(); !c.hasLoadedSpans && role != wire.NodeRole_NODE_ROLE_WITNESS && role != wire.NodeRole_NODE_ROLE_CACHE {
+		r.fail(wire.Code_CODE_UNAVAILABLE, "the controller is starting")
+		return
 	}
 	if failure := c.replacements.checkOwnCell(); failure != nil && control.GetListCells() == nil {
 		r.send(failure)

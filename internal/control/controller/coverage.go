@@ -25,7 +25,6 @@ func newCoverage(c *cellController) *coverage {
 		start, end := keys.GetSystemSpan(cell)
 		v.missing = append(v.missing, &wire.Span{StartKey: start, EndKey: end})
 	}
-	c.loop.Post(v.examineDirectory)
 	return v
 }
 

@@ -21,7 +21,8 @@ type service interface {
 // have a million spans, and ends all activity with the term.
 type host struct {
 	*environment
-	// service is nil until the records have been decoded, and the leases of an earlier epoch have run out.
+	// service is nil until the records have been decoded, and the leases of an earlier epoch have run out. A cell's
+	// controller does not wait for the spans.
 	service   service
 	loadError error
 	// conns holds the inbound connections that have addressed this controller.
@@ -34,19 +35,44 @@ func startHost(env *environment, records []systemrange.Record) *host {
 	var err error
 	env.loop.Go(func() { state, err = decodeRecords(records) }, func() {
 		if err != nil {
-			h.loadError = err
-			env.logger.Error("the controller cannot start", "error", err)
+			h.failLoad(err)
 			return
 		}
 		env.applySettings(state.settings)
 		if env.term.Cell == rootCell {
-			h.service = newRootController(env, state)
-		} else {
-			env.awaitEarlierEpoch(state.membership, func() { h.service = newCellController(env, state) })
+			h.loadSpans(state.directory, func() { h.service = newRootController(env, state) })
+			return
 		}
+		env.awaitEarlierEpoch(state.membership, func() {
+			c := newCellController(env, state)
+			h.service = c
+			h.loadSpans(state.directory, c.handleLoadedSpans)
+		})
 	})
 	env.logger.Info("starting the controller")
 	return h
+}
+
+// loadSpans gives target its spans, of which it must have none, and then calls done.
+func (h *host) loadSpans(target *directory, done func()) {
+	h.term.ReadSpans(func(records []systemrange.Record) {
+		var state *persistentState
+		var err error
+		h.loop.Go(func() { state, err = decodeRecords(records) }, func() {
+			if err != nil {
+				h.failLoad(err)
+				return
+			}
+			state.directory.CellTable = target.CellTable
+			target.SpanMap = state.directory.SpanMap
+			done()
+		})
+	})
+}
+
+func (h *host) failLoad(err error) {
+	h.loadError = err
+	h.logger.Error("the controller cannot start", "error", err)
 }
 
 func (h *host) HandleMessage(conn event.Conn, message *wire.Message) {

@@ -44,7 +44,6 @@ func newRecoverySet(c *cellController, records []*wire.RecoveryRecord) *recovery
 	s := &recoverySet{cell: c}
 	for _, record := range records {
 		s.attempts = append(s.attempts, &recoveryAttempt{RecoveryRecord: record, cell: c})
-		c.ranges.updateRoute(&wire.Route{Range: record.NewRange}) // The superseded replicas may be the first to report.
 	}
 	return s
 }

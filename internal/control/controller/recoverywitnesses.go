@@ -46,7 +46,8 @@ func (t *rangeTable) isRecoveryWitness(address string) bool {
 // keep their last one.
 func (a *holderAssigner) listWitnessAddresses(first []*wire.Member) (addresses []string) {
 	for _, n := range a.members.nodes {
-		if !n.isStore() {
+		// The ID of a drained witness ends for certain, although its revocation may wait for the leases.
+		if !n.isStore() && (!n.IsDraining || !n.IsRevoking || n.isRevocationCancellable) {
 			addresses = append(addresses, n.Node.Address)
 		}
 	}

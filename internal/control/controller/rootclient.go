@@ -100,7 +100,7 @@ func (u *rootClient) getSeeds(cell uint32) []string {
 
 // scheduleUrgentReport sends the next report as soon as possible.
 func (u *rootClient) scheduleUrgentReport() {
-	if !u.isUrgent && !u.isInFlight {
+	if !u.isUrgent && !u.isInFlight && u.cell.hasLoadedSpans {
 		u.scheduleReport(0)
 	}
 	u.isUrgent = true

@@ -11,6 +11,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -35,36 +36,51 @@ func (leadingRange) GetDescriptor() *wire.Descriptor { return &wire.Descriptor{}
 
 func (leadingRange) ConfirmLeadership(done func()) { done() }
 
-// measureFirstLease returns the time from the start of a controller with spanCount spans until it grants a cache a lease.
-func measureFirstLease(t *testing.T, spanCount int) time.Duration {
-	target := leadingRange{&memoryRange{values: map[string][]byte{}}}
-	records := []systemrange.Record{newRecord(directoryKey, &wire.DirectoryRecord{Version: 1})}
+func TestControllerGrantsLeasesWhileItLoadsItsSpans(t *testing.T) {
+	const spanCount = 40_000
 	getKey := func(index int) []byte { return fmt.Appendf(nil, "bucket\x00%08d", index) }
+	var spans []systemrange.Record
 	for index := range spanCount {
-		records = append(records, newRecord(spanPrefix+string(getKey(index)), &wire.Span{StartKey: getKey(index), EndKey: getKey(index + 1), Cell: 2, Generation: 1}))
+		spans = append(spans, newRecord(spanPrefix+string(getKey(index)), &wire.Span{StartKey: getKey(index), EndKey: getKey(index + 1), Cell: 2, Generation: 1}))
 	}
 	world := simloop.NewWorld(1)
-	store, cache := world.StartProcess("store"), world.StartProcess("cache")
+	store, caller := world.StartProcess("store"), world.StartProcess("caller")
+	host := &wire.Member{Id: routing.NewNodeID(1, 1), Address: "store"}
 	store.Listen(rpc.Serve(NewStarter(slowWorkLoop{store.Loop}, Config{Logger: slog.New(slog.DiscardHandler)})(systemrange.Term{
-		Cell: 1, Number: 1, Host: &wire.Member{Id: 1, Address: "store"}, Range: target, Records: records,
-		Bootstrap: &wire.Bootstrap{ClusterId: 1, Cell: 1, Incarnations: []uint64{1}}, LearnEpochs: func(*wire.SystemEpochs) {},
+		Cell: 1, Number: 1, Host: host, Range: leadingRange{&memoryRange{values: map[string][]byte{}}},
+		Records:   []systemrange.Record{newRecord(directoryKey, &wire.DirectoryRecord{Version: 1})},
+		ReadSpans: func(done func([]systemrange.Record)) { store.Post(func() { done(spans) }) },
+		Bootstrap: &wire.Bootstrap{ClusterId: 1, Cell: 1, Stores: []*wire.Member{host}, Incarnations: []uint64{1}}, LearnEpochs: func(*wire.SystemEpochs) {},
 	})))
-	peer, hasLease := rpc.NewPeer(cache, "store"), false
-	event.Every(cache, 100*time.Millisecond, func() bool {
-		heartbeat := &wire.Heartbeat{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: 1, Address: "cache"}, Incarnation: 1, Cache: &wire.CacheReport{}}
-		peer.Call(&wire.Message{Body: &wire.Message_Control{Control: &wire.Control{Cell: 1, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}}}}, time.Second,
-			func(reply *wire.Message) {
-				hasLease = hasLease || reply.GetControlResponse().GetHeartbeat().GetLeaseMilliseconds() > 0
+	peer := rpc.NewPeer(caller, "store")
+	// awaitResponse repeats control until isFinal accepts its response.
+	awaitResponse := func(control *wire.Control, isFinal func(*wire.ControlResponse) bool) {
+		isAnswered := false
+		event.Every(caller, 100*time.Millisecond, func() bool {
+			peer.Call(&wire.Message{Body: &wire.Message_Control{Control: control}}, time.Second, func(reply *wire.Message) {
+				isAnswered = isAnswered || reply.GetError() == nil && isFinal(reply.GetControlResponse())
 			})
+			return !isAnswered
+		})
+		require.True(t, world.RunUntil(func() bool { return isAnswered }, 10*time.Minute))
+	}
+	for index, heartbeat := range []*wire.Heartbeat{
+		{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: 1, Address: "cache"}, Cache: &wire.CacheReport{}},
+		{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_WITNESS, Cell: 1, Address: "witness"}},
+	} {
+		heartbeat.Incarnation = uint64(index + 2)
+		awaitResponse(&wire.Control{Cell: 1, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}}, func(response *wire.ControlResponse) bool {
+			heartbeat.NodeId = response.GetHeartbeat().NodeId
+			return response.GetHeartbeat().LeaseMilliseconds > 0
+		})
+	}
+	require.Less(t, world.Now(), DefaultLeaseDuration)
+
+	lookup := &wire.Control_ListCells{ListCells: &wire.ListCells{Key: getKey(spanCount - 1)}}
+	awaitResponse(&wire.Control{Cell: 1, Body: lookup}, func(response *wire.ControlResponse) bool {
+		require.EqualValues(t, 2, response.GetListCells().CellOfKey, "no answer may come from the empty map")
+		require.Len(t, response.GetListCells().Records, 1, "the cell's own record is from before the load")
 		return true
 	})
-	require.True(t, world.RunUntil(func() bool { return hasLease }, 10*time.Minute))
-	t.Logf("with %d spans, the first lease takes %v", spanCount, world.Now())
-	return world.Now()
-}
-
-// See journal/bugs/span-map-load-expires-leases.md.
-func TestKnownBugControllerGrantsNoLeaseUntilItHasLoadedAllSpans(t *testing.T) {
-	require.Less(t, measureFirstLease(t, 100), DefaultLeaseDuration, "control: the map is small")
-	require.Greater(t, measureFirstLease(t, 40_000), DefaultLeaseDuration)
+	require.Greater(t, world.Now(), DefaultLeaseDuration)
 }

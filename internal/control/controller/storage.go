@@ -16,10 +16,10 @@ import (
 // The records of a system range. Numbers in keys and values are 8 bytes, big-endian.
 const (
 	// Both levels.
-	directoryKey = "directory" // wire.DirectoryRecord
-	settingsKey  = "settings"  // wire.Settings, from cluster version 5 on
-	cellPrefix   = "cell/"     // + cell: wire.Cell
-	spanPrefix   = "span/"     // + start key: wire.Span
+	directoryKey = "directory"            // wire.DirectoryRecord
+	settingsKey  = "settings"             // wire.Settings, from cluster version 5 on
+	cellPrefix   = "cell/"                // + cell: wire.Cell
+	spanPrefix   = systemrange.SpanPrefix // + start key: wire.Span
 
 	// A cell.
 	membershipKey      = "membership"    // wire.MembershipRecord

@@ -17,6 +17,9 @@ type Record struct {
 	Value []byte
 }
 
+// SpanPrefix starts the keys of the map from spans to cells, which can have millions of records.
+const SpanPrefix = "span/"
+
 // Range is one leadership term of a system range. Callbacks run on the loop in a later step, in
 // the order of the calls. Those that are outstanding when the term ends never run.
 type Range interface {
@@ -53,8 +56,10 @@ type Term struct {
 	JoinAddresses []string
 	// Bootstrap is the record that founded the cell, or the first cell for the root controller.
 	Bootstrap *wire.Bootstrap
-	// Records is everything that earlier controllers committed, in key order.
+	// Records is everything that earlier controllers committed, in key order, except for the keys with SpanPrefix.
 	Records []Record
+	// ReadSpans reads those, and later calls done on the loop, unless the term has ended.
+	ReadSpans func(done func(records []Record))
 }
 
 // StartFunc starts a controller on the store's loop.
