@@ -31,6 +31,7 @@ type membership struct {
 	logger  *slog.Logger
 	link    *member.Link
 	monitor *health.Monitor
+	flaps   *health.FlapDetector
 	workers []*worker
 	// registration is with the cache's own cell, on link. registrar has those with other cells.
 	registration *registration
@@ -60,6 +61,7 @@ type membership struct {
 
 func newMembership(workers []*worker, config *Config) *membership {
 	m := &membership{loop: workers[0].loop, node: config.Node, logger: config.Logger, monitor: health.NewMonitor(), workers: workers}
+	m.flaps = health.NewFlapDetector(m.loop)
 	m.routingChanged = event.NewCondition(m.loop)
 	m.registrar = &registrar{loop: m.loop, config: config, workers: workers}
 	m.registration = newRegistration(workers, member.LinkConfig{
@@ -174,4 +176,5 @@ func (m *membership) close() {
 	m.isStopping.Store(true)
 	m.loop.Post(m.link.Close)
 	m.loop.Post(m.registrar.close)
+	m.loop.Post(m.flaps.Close)
 }

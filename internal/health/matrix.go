@@ -24,13 +24,15 @@ type StoreRow struct {
 	HasFollower bool
 	// IsDegraded means that the store's monitor has excluded it.
 	IsDegraded bool
+	// HasRunWithoutPause and HasFlappingWitnessLinks are from the store's report.
+	HasRunWithoutPause, HasFlappingWitnessLinks bool
 	// DownStoreIDs are the stores to which its monitor reports a link as down.
 	DownStoreIDs []uint32
 }
 
-// CacheRow has the stores that one cache fails to reach.
+// CacheRow has the stores that one cache fails to reach, always or again and again.
 type CacheRow struct {
-	UnreachableStoreIDs []uint32
+	UnreachableStoreIDs, FlappingStoreIDs []uint32
 }
 
 func (c CacheRow) missesStore(store StoreRow) bool {
@@ -48,6 +50,8 @@ type Verdict struct {
 type StoreVerdict struct {
 	// IsMissedByCaches means that the store should lead no range, and IsDegraded no user range.
 	IsMissedByCaches, IsDegraded bool
+	// IsFlapping means that the store should lead no user range, because its links to most caches or witnesses keep stalling.
+	IsFlapping bool
 	// UnreachableStoreIDs are the working stores that the store can neither lead nor follow.
 	UnreachableStoreIDs []uint32
 }
@@ -65,6 +69,10 @@ func DeriveVerdict(m *ConnectivityMatrix) Verdict {
 	// A degraded store is better than none.
 	canSpareDegradedStores := 2*countMatches(m.Stores, func(store StoreRow) bool { return store.IsLive && store.IsDegraded }) <
 		countMatches(m.Stores, func(store StoreRow) bool { return store.IsLive })
+	// If half of the stores have such links, the fault is at their other ends.
+	canSpareFlappingStores := 2*countMatches(m.Stores, func(store StoreRow) bool {
+		return store.IsLive && (store.IsDegraded || store.IsUnreachable || m.isFlapping(store))
+	}) < countMatches(m.Stores, func(store StoreRow) bool { return store.IsLive })
 
 	for _, store := range m.Stores {
 		isNamed := m.countReporters(store) > 0
@@ -78,6 +86,7 @@ func DeriveVerdict(m *ConnectivityMatrix) Verdict {
 		}
 		verdict.Stores = append(verdict.Stores, StoreVerdict{
 			IsMissedByCaches: isFaulty, IsDegraded: store.IsDegraded && canSpareDegradedStores, UnreachableStoreIDs: m.listUnreachableStores(store),
+			IsFlapping: canSpareFlappingStores && m.isFlapping(store),
 		})
 	}
 	return verdict
@@ -93,6 +102,12 @@ func (m *ConnectivityMatrix) countReporters(store StoreRow) int {
 		reporterCount += countMatches(m.Searches, func(storeIDs []uint32) bool { return !slices.Contains(storeIDs, store.ID) })
 	}
 	return reporterCount
+}
+
+// isFlapping is false for a store with pauses. They look the same to a cache, and may come from a load that would follow its ranges.
+func (m *ConnectivityMatrix) isFlapping(store StoreRow) bool {
+	reporterCount := countMatches(m.Caches, func(cache CacheRow) bool { return slices.Contains(cache.FlappingStoreIDs, store.ID) })
+	return store.IsWorking && store.HasRunWithoutPause && (store.HasFlappingWitnessLinks || 2*reporterCount > len(m.Caches))
 }
 
 func (m *ConnectivityMatrix) mustHandOff(store StoreRow) bool {

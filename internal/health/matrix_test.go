@@ -58,3 +58,17 @@ func TestOneReportBreaksALinkBetweenWorkingStores(t *testing.T) {
 	m.Stores[0].DownStoreIDs, m.Stores[2] = []uint32{1, 2}, StoreRow{ID: 2}
 	require.Equal(t, []StoreVerdict{{UnreachableStoreIDs: []uint32{1}}, {UnreachableStoreIDs: []uint32{0}}, {}}, DeriveVerdict(m).Stores)
 }
+
+func TestFlappingLinksAreBlamedOnlyOnAMinorityOfStoresWithoutPauses(t *testing.T) {
+	m := newMatrix(nil, nil, nil)
+	isFlapping := func() bool { return DeriveVerdict(m).Stores[0].IsFlapping }
+	m.Stores[0].HasRunWithoutPause, m.Stores[1].HasRunWithoutPause = true, true
+	m.Caches[0].FlappingStoreIDs = []uint32{0}
+	require.False(t, isFlapping(), "one of three caches names the store")
+	m.Caches[1].FlappingStoreIDs = []uint32{0}
+	require.True(t, isFlapping())
+	m.Stores[0].HasRunWithoutPause = false
+	require.False(t, isFlapping(), "the store has pauses")
+	m.Stores[0].HasRunWithoutPause, m.Stores[1].HasFlappingWitnessLinks = true, true
+	require.False(t, isFlapping(), "two of three stores have such links")
+}

@@ -190,6 +190,7 @@ func (m *Monitor) FillHeartbeat(heartbeat *wire.StoreHeartbeat, link *Link, now 
 // NewReport returns what the controller needs. It has the links for which isNeeded holds, because other stores need not answer.
 func (m *Monitor) NewReport(isNeeded func(storeID uint32) bool) *wire.HealthReport {
 	report := &wire.HealthReport{Faults: slices.Clone(m.causes), SyncLatencyNanoseconds: int64(m.Disk.GetLatency())}
+	report.HasRunWithoutPause = m.pauses.intervalStartedAt >= m.pauses.pauseForgottenAt
 	for _, link := range m.links {
 		if isNeeded(link.storeID) {
 			report.Links = append(report.Links, &wire.LinkHealth{StoreId: link.storeID, Status: link.GetStatus()})

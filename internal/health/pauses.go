@@ -32,6 +32,8 @@ type pauseMeter struct {
 	pauseBalance      time.Duration
 	intervalStartedAt time.Duration
 	lateIntervalsLeft int
+	// pauseForgottenAt is flapWindow after the last late interval.
+	pauseForgottenAt time.Duration
 }
 
 func (m *pauseMeter) recordTick(now time.Duration) {
@@ -47,7 +49,7 @@ func (m *pauseMeter) recordTick(now time.Duration) {
 
 func (m *pauseMeter) recordInterval(now time.Duration) {
 	if m.lateIntervalsLeft = max(0, m.lateIntervalsLeft-1); now-m.intervalStartedAt > maxIntervalDuration {
-		m.lateIntervalsLeft = lateIntervalCount
+		m.lateIntervalsLeft, m.pauseForgottenAt = lateIntervalCount, now+flapWindow
 	}
 	m.intervalStartedAt = now
 }

@@ -113,7 +113,7 @@ func (s *Store) createHandlers(data *datadir.Data) {
 	s.heartbeats = heartbeatExchange{
 		resources: s.resources, reporter: s.reporter, controllers: s.controllers, peers: s.peers, recovery: s.recovery, receiver: s.receiver,
 		uploads: s.uploads, repairer: s.repairer, scheduler: s.scheduler, disk: s.disk, load: s.load, identity: &s.identity, installer: &s.installer,
-		rebuilder: &s.rebuilder, recoveryHost: &s.recoveryHost, isHealthy: s.isHealthy, retire: s.retire,
+		rebuilder: &s.rebuilder, recoveryHost: &s.recoveryHost, announcer: s.announcer, isHealthy: s.isHealthy, retire: s.retire,
 	}
 	s.requests = requestDispatcher{
 		resources: s.resources, calls: s.calls, link: s.link, peers: s.peers, recovery: s.recovery, proposer: s.proposer,

@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/snapshot"
 	"github.com/zephyrline/zephyr/internal/store/staging"
+	"github.com/zephyrline/zephyr/internal/witness"
 )
 
 // heartbeatExchange fills the heartbeats that member.Link sends to the controller, and acts on the responses.
@@ -18,6 +19,7 @@ type heartbeatExchange struct {
 	reporter     *reporter
 	controllers  *controllerHost
 	peers        *liveness.Tracker
+	announcer    *witness.Announcer
 	recovery     *recovery.Manager
 	receiver     *snapshot.Receiver
 	uploads      *staging.Receiver
@@ -47,6 +49,7 @@ func (h *heartbeatExchange) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst boo
 	report.IsStalled, report.NeedsRebuild = !h.isHealthy(), h.repairer.needsRebuild() && !h.reporter.wasReplaying
 	report.RedirectedCacheAddresses = h.controllers.redirectedCaches.Pop(h.controllers.redirectedCaches.Len())
 	report.HasDivergedReplica, report.Health = h.reporter.hasDivergedReplica, h.monitor.NewReport(h.peers.IsRetained)
+	report.Health.HasFlappingWitnessLinks = h.announcer.HasFlappingLinks()
 	report.PositionHolderIds, report.IsDiskProven = h.recovery.ListHolderIDs(), h.recovery.IsDiskProven()
 	report.SilentHolderIds, report.LaggingStoreIds = h.recovery.ListSilentHolderIDs(), h.listLaggingStoreIDs()
 	h.metrics.holders.Set(float64(len(report.PositionHolderIds)))

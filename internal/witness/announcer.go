@@ -8,6 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/health"
 )
 
 // keepaliveInterval is how often a store sends an empty announcement to an otherwise idle witness.
@@ -42,6 +43,7 @@ type Announcer struct {
 	// streams is sorted by witness ID and address. A cell has few witnesses.
 	streams   []*stream
 	histories historyTable
+	flaps     *health.FlapDetector
 	isClosed  bool
 	// isHeld is set from Hold until release, which holdTimer also calls.
 	isHeld    bool
@@ -51,7 +53,7 @@ type Announcer struct {
 
 // NewAnnouncer returns an announcer without connections.
 func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
-	a := &Announcer{loop: loop, config: config, histories: historyTable{loop: loop}}
+	a := &Announcer{loop: loop, config: config, histories: historyTable{loop: loop}, flaps: health.NewFlapDetector(loop)}
 	a.release = a.sendHeld
 	a.holdTimer = event.NewTrigger(loop, a.release)
 	event.Every(loop, keepaliveInterval, a.maintainStreams)
@@ -172,6 +174,23 @@ func (a *Announcer) GetReachableIDs() []uint32 {
 	return ids
 }
 
+// HasFlappingLinks reports whether the links to most of the witnesses keep stalling.
+func (a *Announcer) HasFlappingLinks() bool {
+	flappingIDs, witnesses := a.flaps.ListFlappingIDs(), a.listWitnesses()
+	witnessCount := len(witnesses)
+	return 2*len(slices.DeleteFunc(witnesses, func(witness *wire.Member) bool { return !slices.Contains(flappingIDs, witness.Id) })) > witnessCount
+}
+
+// listWitnesses omits the streams of system ranges, which name their witnesses only by address.
+func (a *Announcer) listWitnesses() (witnesses []*wire.Member) {
+	for _, s := range a.streams {
+		if s.witnessID != event.AnyNode && !s.isRevoked {
+			witnesses = append(witnesses, &wire.Member{Id: s.witnessID, Address: s.peer.Address()})
+		}
+	}
+	return witnesses
+}
+
 // RecheckRevocations is called when IsRevoked may have changed. No entry waits for a revoked witness.
 func (a *Announcer) RecheckRevocations() {
 	for _, s := range a.streams {
@@ -186,6 +205,7 @@ func (a *Announcer) Close() {
 	for _, s := range a.streams {
 		s.close()
 	}
+	a.flaps.Close()
 	a.streams, a.isClosed = nil, true
 }
 
@@ -209,13 +229,20 @@ func (a *Announcer) getStream(witness *wire.Member) *stream {
 }
 
 func (a *Announcer) maintainStreams() bool {
+	hasStalled := false
 	a.streams = slices.DeleteFunc(a.streams, func(s *stream) bool {
 		if s.isUnused() {
 			s.close()
 			return true
 		}
+		hasStalled = s.peer.TakeStall() || hasStalled
 		s.requestKeepalive()
 		return false
 	})
+	if hasStalled { // The keepalives of an idle stream can miss every stall.
+		for _, witness := range a.listWitnesses() {
+			a.flaps.Suspect(witness)
+		}
+	}
 	return !a.isClosed
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -54,6 +55,8 @@ type holderModel struct {
 	// Each of these removes a rule.
 	sendsBeforeCheck, skipsPreviousHolders, countsLostHoldersAtBoot, countsLostHoldersInWrites bool
 	keepsHoldersWithoutProof, acknowledgesBeforeSync, writesToMinority                         bool
+	// handsOverPositions gives every holder the highest position of any whenever one is lost. The product does not.
+	handsOverPositions bool
 	// colocatedHolders are rolled back together with the store.
 	colocatedHolders bitSet
 }
@@ -193,6 +196,11 @@ func (m holderModel) visitHolderSteps(s holderState, holder uint8, visit func(st
 	}
 	if next := s; s.lostHolders.count() < int(m.maxLostCount) {
 		next.lostHolders = s.lostHolders.add(holder)
+		for other := range uint8(maxHolderCount) {
+			if m.handsOverPositions && m.sets[0].contains(other) {
+				next.heldFrames[other], next.responders = slices.Max(s.heldFrames[:]), 0 // An earlier answer does not count.
+			}
+		}
 		if m.maxReturnedCount == 0 {
 			next.heldFrames[holder] = 0 // Nothing reads it again, so this only merges states.
 		}
@@ -267,4 +275,13 @@ func TestHolderMutantsFail(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { assertViolation(t, model, violationForgottenFrame) })
 	}
+}
+
+// A store could do with one of its remaining holders if those took over the positions of the lost ones. See journal/position-holders.md.
+func TestHandOverOfPositionsIsSafeOnlyIfNoLostHolderReturns(t *testing.T) {
+	t.Parallel()
+	model := holderModel{sets: []bitSet{threeHolders}, frameCount: 2, maxLostCount: 1, countsLostHoldersAtBoot: true, handsOverPositions: true}
+	requireSafety(t, model)
+	model.maxReturnedCount = 1
+	assertViolation(t, model, violationForgottenFrame)
 }

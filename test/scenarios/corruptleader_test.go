@@ -77,7 +77,12 @@ func TestDamagedLeaderIsRepairedWithoutAHealthySuccessor(t *testing.T) {
 func (s *scenario) restartAsDamagedLeader(leader *node, storageKey []byte) {
 	cutPower(s.GetNodes(1, simulation.RoleStore))
 	s.damageKey(leader, storageKey, simulation.FlipBit(0.01))
-	campaigns := s.holdRaftMessages(func(m raftMessage) bool { return !m.isFrom(leader) && m.hasType(raft.MsgPreVote) })
+	// If leader won another range first, it could find the damage there, and repair this one as a follower.
+	rangeID, hasWon := s.Ranges.Find(storageKey).Range.RangeId, false
+	campaigns := s.holdRaftMessages(func(m raftMessage) bool {
+		hasWon = hasWon || m.RangeId == rangeID && m.isFrom(leader) && m.hasType(raft.MsgAppend)
+		return m.hasType(raft.MsgPreVote) && (!m.isFrom(leader) || m.RangeId != rangeID && !hasWon)
+	})
 	s.StartAll()
 	s.RunFor(time.Second)
 	require.Equal(s.t, leader.GetID(), s.Ranges.Find(storageKey).LeaderStoreId)

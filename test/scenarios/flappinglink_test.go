@@ -74,8 +74,46 @@ func TestFlappingLinksOfALeaderStopDelayingWrites(t *testing.T) {
 	}
 }
 
-// The monitor rates only the links between stores.
-func TestKnownBugLeaderStaysWhileOnlyItsLinksToCachesOrWitnessesFlap(t *testing.T) {
-	t.Run("caches", func(t *testing.T) { require.Greater(t, measureFlapping(t, mediumFlaps, listCaches), 0.4) })
-	t.Run("witnesses", func(t *testing.T) { require.Greater(t, measureFlapping(t, shortFlaps, listWitnesses), 0.15) })
+func TestLeaderHandsOffWhileOnlyItsLinksToCachesOrWitnessesFlap(t *testing.T) {
+	for role, listPeers := range map[string]func(s *scenario) []*node{"caches": listCaches, "witnesses": listWitnesses} {
+		for _, pattern := range []flapPattern{shortFlaps, mediumFlaps, longFlaps, {400 * time.Millisecond, 3 * time.Second}} {
+			t.Run(fmt.Sprint(role, pattern), func(t *testing.T) { require.Zero(t, measureFlapping(t, pattern, listPeers)) })
+		}
+	}
+}
+
+func TestOnlyRecurringStallsOfTheNetworkCountAsFlapping(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.controller.stop()
+	s.RunFor(recoveryDelay)
+	store, client := s.getLeader(leftKey), s.NewClient()
+	client.Timeout = callTimeout
+	// listFaultsAfter interrupts the store four times, for 250 ms each, while it gets writes.
+	listFaultsAfter := func(interrupt func(isActive bool)) []string {
+		for index := range 4 * 10 {
+			if index%10 == 0 || index%10 == 1 {
+				interrupt(index%10 == 0)
+			}
+			client.AttemptWrite(s.newWrite(fmt.Sprint(leftKey, index)), func(failure *wire.Error) { require.Nil(t, failure) })
+			s.RunFor(250 * time.Millisecond)
+		}
+		return s.getCellStatus(1).StoreFaults
+	}
+	require.Empty(t, listFaultsAfter(func(isActive bool) {
+		if isActive {
+			store.Process.Pause()
+		} else {
+			store.Process.Resume()
+		}
+	}))
+	s.RunFor(time.Minute)
+	store = s.getLeader(leftKey)
+	require.Equal(t, []string{store.Address + " hands off its ranges, because its links to most witnesses keep stalling. Check the network."},
+		listFaultsAfter(func(isActive bool) {
+			for _, witness := range listWitnesses(s) {
+				s.setLinkPartition(store, witness, isActive)
+			}
+		}))
+	s.RunFor(time.Minute)
+	require.Empty(t, s.getCellStatus(1).StoreFaults)
 }

@@ -373,7 +373,7 @@ func TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped(t *testing.T)
 	s.requireWriteWithin(leftKey, maxSkipDuration)
 }
 
-// The running nodes have the same disks as in TestKnownBugRestartedCellWaitsForDrainedWitnesses.
+// The running nodes have the same disks as in TestRestartedCellWaitsForDrainedWitnessesThatStopWithIt.
 func TestCancelledDrainHidesNoRollback(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	witnesses := s.GetNodes(1, simulation.RoleWitness)

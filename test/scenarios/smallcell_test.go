@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,38 @@ func TestKnownBugCellOfFourOrFiveMachinesWaitsForOneAfterAPowerLoss(t *testing.T
 				s.putValue(leftKey)
 			}
 			require.Equal(t, machineCount < 6, isWaiting)
+		})
+	}
+}
+
+// The other history of that wait. Position holders on the remaining machines would prove the old disk, and lose the write.
+func TestCellOfFourOrFiveMachinesLosesNoWriteToOldDisksOutsideTheRange(t *testing.T) {
+	for _, machineCount := range []int{4, 5} {
+		t.Run(fmt.Sprint(machineCount, " machines"), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{MachineCount: machineCount, StoreCount: machineCount, WitnessCount: machineCount})
+			silent, _, lagging := s.getReplicas(leftKey)
+			s.putValue(leftKey)
+			s.RunFor(settleDelay)
+			var silentNodes, laggingNodes, restored []*node
+			for _, n := range slices.Concat(s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleWitness)) {
+				switch n.Machine {
+				case silent.Machine:
+					silentNodes = append(silentNodes, n)
+				case lagging.Machine:
+					laggingNodes = append(laggingNodes, n)
+				default:
+					restored = append(restored, n)
+				}
+			}
+			killNodes(laggingNodes...)
+			images := saveDisks(restored)
+			latest := s.putValue(leftKey)
+			killNodes(silentNodes...)
+			restoreDisks(restored, images)
+			startNodes(slices.Concat(restored, laggingNodes)...)
+			s.requireNoWrite(rightKey, 10*time.Second)
+			startNodes(silentNodes...)
+			require.Equal(t, latest, s.getValue(leftKey))
 		})
 	}
 }

@@ -104,6 +104,7 @@ func (c *cellController) newConnectivityMatrix(stores []*node, caches []*cacheNo
 		row := health.StoreRow{
 			ID: n.Id, IsWorking: n.isWorking(), IsLive: n.state == placement.Live, IsUnreachable: n.cacheExclusion.IsActive(),
 			IsSystemVoter: routing.FindReplicaOnStore(c.term.Range.GetDescriptor(), n.Id) != nil, IsDegraded: len(n.health.GetFaults()) > 0,
+			HasRunWithoutPause: n.health.GetHasRunWithoutPause(), HasFlappingWitnessLinks: n.health.GetHasFlappingWitnessLinks(),
 		}
 		row.HasFollower = (row.IsUnreachable || !row.IsWorking) && c.liveness.hasWorkingFollower(n.Id)
 		for _, link := range n.brokenLinks {
@@ -114,7 +115,7 @@ func (c *cellController) newConnectivityMatrix(stores []*node, caches []*cacheNo
 		matrix.Stores = append(matrix.Stores, row)
 	}
 	for _, cache := range caches {
-		matrix.Caches = append(matrix.Caches, health.CacheRow{UnreachableStoreIDs: cache.report.UnreachableStoreIds})
+		matrix.Caches = append(matrix.Caches, health.CacheRow{UnreachableStoreIDs: cache.report.UnreachableStoreIds, FlappingStoreIDs: cache.report.FlappingStoreIds})
 	}
 	return matrix
 }
@@ -159,7 +160,10 @@ func (c *cellController) applyStoreVerdict(store *node, verdict health.StoreVerd
 	if verdict.IsDegraded && !previous.IsDegraded {
 		c.events.add("suspect", 0, "store %s hands off its ranges, because %s", store.getName(), describeFaults(store.health))
 	}
-	if store.cacheExclusion.IsActive() != wasUnreachable || verdict.IsDegraded != previous.IsDegraded ||
+	if verdict.IsFlapping && !previous.IsFlapping {
+		c.events.add("suspect", 0, "store %s hands off its ranges, because %s", store.getName(), describeFlapping(store))
+	}
+	if store.cacheExclusion.IsActive() != wasUnreachable || verdict.IsDegraded != previous.IsDegraded || verdict.IsFlapping != previous.IsFlapping ||
 		!slices.Equal(verdict.UnreachableStoreIDs, previous.UnreachableStoreIDs) {
 		c.scheduler.requestPlan()
 	}
@@ -178,5 +182,5 @@ func (t *livenessTracker) hasWorkingFollower(leaderStoreID uint32) bool {
 // isLeaderIneligible reports whether the ranges that a working store leads would take no write, or be slow.
 func (m *membership) isLeaderIneligible(storeID uint32) bool {
 	n := m.find(storeID)
-	return n != nil && (n.cacheExclusion.IsActive() || n.verdict.IsDegraded) || m.isFenced(storeID)
+	return n != nil && (n.cacheExclusion.IsActive() || n.verdict.IsDegraded || n.verdict.IsFlapping) || m.isFenced(storeID)
 }

@@ -33,6 +33,14 @@ func describeFaults(report *wire.HealthReport) string {
 	return strings.Join(clauses, " and ")
 }
 
+// describeFlapping returns a clause about a store with the verdict IsFlapping.
+func describeFlapping(store *node) string {
+	if store.health.GetHasFlappingWitnessLinks() {
+		return "its links to most witnesses keep stalling"
+	}
+	return "its links to most caches keep stalling"
+}
+
 // describeHealth returns the part of CellStatus.StoreFaults that comes from the monitor of n.
 func (t *livenessTracker) describeHealth(n *node) (descriptions []string) {
 	switch {
@@ -44,6 +52,8 @@ func (t *livenessTracker) describeHealth(n *node) (descriptions []string) {
 	case len(n.health.GetFaults()) > 0:
 		descriptions = append(descriptions, fmt.Sprintf(
 			"%s hands off its ranges until this has not recurred for a while: %s.", n.getName(), describeFaults(n.health)))
+	case n.verdict.IsFlapping:
+		descriptions = append(descriptions, fmt.Sprintf("%s hands off its ranges, because %s. Check the network.", n.getName(), describeFlapping(n)))
 	}
 	for _, id := range n.verdict.UnreachableStoreIDs {
 		if other := t.members.find(id); other != nil && id > n.Id {
@@ -87,7 +97,7 @@ func (c *cellController) countFaults() map[string]int {
 		if c.liveness.isSendingHeartbeats(n) {
 			countReport(n.health)
 			countNode("stalled_disk", n.diskFault.isActive)
-			countNode("broken_link", len(n.verdict.UnreachableStoreIDs) > 0 || n.cacheExclusion.IsActive())
+			countNode("broken_link", len(n.verdict.UnreachableStoreIDs) > 0 || n.cacheExclusion.IsActive() || n.verdict.IsFlapping)
 		}
 	}
 	for _, cache := range c.caches.caches {

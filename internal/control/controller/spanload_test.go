@@ -65,7 +65,7 @@ func TestControllerGrantsLeasesWhileItLoadsItsSpans(t *testing.T) {
 		require.True(t, world.RunUntil(func() bool { return isAnswered }, 10*time.Minute))
 	}
 	for index, heartbeat := range []*wire.Heartbeat{
-		{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: 1, Address: "cache"}, Cache: &wire.CacheReport{}},
+		{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: 1, Address: "cache"}, Cache: &wire.CacheReport{IsServing: true}},
 		{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_WITNESS, Cell: 1, Address: "witness"}},
 	} {
 		heartbeat.Incarnation = uint64(index + 2)

@@ -31,6 +31,8 @@ const (
 	// The pings and handshakes of thousands of senders can by themselves keep a peer silent. For a peer that reports many,
 	// the extension can reach maxSharedExtraDelay, and its excess also delays a new dial.
 	maxSharedExtraDelay = 2500 * time.Millisecond
+	// stallDelay is the silence that TakeStall reports.
+	stallDelay = 140 * time.Millisecond
 	// redialDelay is the pause between a failed connection and the next attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -79,6 +81,8 @@ type Peer struct {
 	hasManySenders bool
 	// silentConnectionCount counts the connections closed for silence since the last message.
 	silentConnectionCount int
+	// hasStalled is for TakeStall.
+	hasStalled bool
 }
 
 // NewPeer returns a peer that dials address when it first sends, and accepts any node of the cluster there.
@@ -113,6 +117,12 @@ func (p *Peer) GetOutage() time.Duration {
 		return p.silence
 	}
 	return p.loop.Now() - p.outageStart
+}
+
+// TakeStall reports whether the peer has answered after a silence of stallDelay since the last call.
+func (p *Peer) TakeStall() (hasStalled bool) {
+	hasStalled, p.hasStalled = p.hasStalled, false
+	return hasStalled
 }
 
 // IsIdle reports whether no call or ping awaits its reply.
@@ -335,6 +345,7 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 	if message.Body != nil { // The reply to a ping has no body.
 		p.raiseExtraDelay(p.silence * replySilencePercent / 100)
 	}
+	p.hasStalled = p.hasStalled || p.silence-p.handshakeSilence >= stallDelay || p.silentConnectionCount > 0
 	p.lastError, p.silence, p.handshakeSilence, p.silentConnectionCount = nil, 0, 0, 0
 	if !message.MayBeLost {
 		p.streamCheckAt, p.pingSilence = 0, 0

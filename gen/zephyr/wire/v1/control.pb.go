@@ -2767,8 +2767,12 @@ type HealthReport struct {
 	Faults []StoreFault `protobuf:"varint,2,rep,packed,name=faults,proto3,enum=zephyr.wire.v1.StoreFault" json:"faults,omitempty"`
 	// As in StoreHeartbeat.
 	SyncLatencyNanoseconds int64 `protobuf:"varint,3,opt,name=sync_latency_nanoseconds,json=syncLatencyNanoseconds,proto3" json:"sync_latency_nanoseconds,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The store has lately had no pause, so a ping that it answers late was delayed by the network.
+	HasRunWithoutPause bool `protobuf:"varint,240,opt,name=has_run_without_pause,json=hasRunWithoutPause,proto3" json:"has_run_without_pause,omitempty"`
+	// The store's links to most of its witnesses keep stalling.
+	HasFlappingWitnessLinks bool `protobuf:"varint,241,opt,name=has_flapping_witness_links,json=hasFlappingWitnessLinks,proto3" json:"has_flapping_witness_links,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HealthReport) Reset() {
@@ -2820,6 +2824,20 @@ func (x *HealthReport) GetSyncLatencyNanoseconds() int64 {
 		return x.SyncLatencyNanoseconds
 	}
 	return 0
+}
+
+func (x *HealthReport) GetHasRunWithoutPause() bool {
+	if x != nil {
+		return x.HasRunWithoutPause
+	}
+	return false
+}
+
+func (x *HealthReport) GetHasFlappingWitnessLinks() bool {
+	if x != nil {
+		return x.HasFlappingWitnessLinks
+	}
+	return false
 }
 
 type LinkHealth struct {
@@ -3227,10 +3245,12 @@ type CacheReport struct {
 	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	Keys             []*v1.NamedLoad `protobuf:"bytes,141,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The stores of the cell to which the last connection of one of the cache's loops has failed. Ascending.
-	UnreachableStoreIds []uint32      `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
-	LimitUsages         []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	UnreachableStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	// The stores of the cell whose links keep stalling. Ascending.
+	FlappingStoreIds []uint32      `protobuf:"varint,240,rep,packed,name=flapping_store_ids,json=flappingStoreIds,proto3" json:"flapping_store_ids,omitempty"`
+	LimitUsages      []*LimitUsage `protobuf:"bytes,140,rep,name=limit_usages,json=limitUsages,proto3" json:"limit_usages,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CacheReport) Reset() {
@@ -3343,6 +3363,13 @@ func (x *CacheReport) GetKeys() []*v1.NamedLoad {
 func (x *CacheReport) GetUnreachableStoreIds() []uint32 {
 	if x != nil {
 		return x.UnreachableStoreIds
+	}
+	return nil
+}
+
+func (x *CacheReport) GetFlappingStoreIds() []uint32 {
+	if x != nil {
+		return x.FlappingStoreIds
 	}
 	return nil
 }
@@ -5535,11 +5562,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14has_diverged_replica\x18P \x01(\bR\x12hasDivergedReplica\x125\n" +
 	"\x06health\x18\xc8\x01 \x01(\v2\x1c.zephyr.wire.v1.HealthReportR\x06health\x12+\n" +
 	"\x11lagging_store_ids\x18\xd2\x01 \x03(\rR\x0flaggingStoreIds\x121\n" +
-	"\x14has_heard_controller\x18\xb4\x01 \x01(\bR\x12hasHeardController\"\xae\x01\n" +
+	"\x14has_heard_controller\x18\xb4\x01 \x01(\bR\x12hasHeardController\"\xa0\x02\n" +
 	"\fHealthReport\x120\n" +
 	"\x05links\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LinkHealthR\x05links\x122\n" +
 	"\x06faults\x18\x02 \x03(\x0e2\x1a.zephyr.wire.v1.StoreFaultR\x06faults\x128\n" +
-	"\x18sync_latency_nanoseconds\x18\x03 \x01(\x03R\x16syncLatencyNanoseconds\"]\n" +
+	"\x18sync_latency_nanoseconds\x18\x03 \x01(\x03R\x16syncLatencyNanoseconds\x122\n" +
+	"\x15has_run_without_pause\x18\xf0\x01 \x01(\bR\x12hasRunWithoutPause\x12<\n" +
+	"\x1ahas_flapping_witness_links\x18\xf1\x01 \x01(\bR\x17hasFlappingWitnessLinks\"]\n" +
 	"\n" +
 	"LinkHealth\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x124\n" +
@@ -5571,7 +5600,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xd5\x04\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x84\x05\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -5585,7 +5614,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
 	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x12)\n" +
 	"\x04keys\x18\x8d\x01 \x03(\v2\x14.zephyr.v1.NamedLoadR\x04keys\x122\n" +
-	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12>\n" +
+	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\x12-\n" +
+	"\x12flapping_store_ids\x18\xf0\x01 \x03(\rR\x10flappingStoreIds\x12>\n" +
 	"\flimit_usages\x18\x8c\x01 \x03(\v2\x1a.zephyr.wire.v1.LimitUsageR\vlimitUsagesJ\x04\b\x15\x10\x16\"\x86\x01\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
