@@ -22,6 +22,7 @@ type rebuilder struct {
 	link        *member.Link
 	controllers *controllerHost
 	rangeIDs    *rangeIDAllocator
+	staged      stagedRecords
 }
 
 // learnEpochs takes epochs from any node, or nil, and stops the controllers that they replace.
@@ -119,8 +120,17 @@ func (b *rebuilder) handleAssignIdentity(c call, request *wire.AssignIdentity) {
 // handleCreateSystemRange waits until the replica of the earlier epoch is destroyed.
 func (b *rebuilder) handleCreateSystemRange(c call, request *wire.CreateSystemRange) {
 	d := request.GetRange().CloneVT()
+	if d != nil && routing.IsSystem(d) && len(request.StagedPart) > 0 { // The store may have no ID yet.
+		b.acknowledgeRebuildStep(c, b.staged.addPart(request))
+		return
+	}
 	if d == nil || !routing.IsSystem(d) || !routing.IsVoter(routing.FindReplicaOnStore(d, b.self.Id)) || len(d.Replicas) < replica.MinVoterCount {
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a rebuild needs a system range with at least %d voters, one of them on store %d", replica.MinVoterCount, b.self.Id)
+		return
+	}
+	records, err := b.staged.takeRecords(request)
+	if err != nil {
+		b.acknowledgeRebuildStep(c, err)
 		return
 	}
 	isVacant := func() bool { return len(b.replicas.findOverlapping(d)) == 0 && !b.replicas.isReserved(d) }
@@ -132,7 +142,7 @@ func (b *rebuilder) handleCreateSystemRange(c call, request *wire.CreateSystemRa
 		case !isVacant || d.RangeId == 0:
 			c.Fail(wire.Code_CODE_UNAVAILABLE, "the store still has a replica of the range, or has yet to reserve a range ID")
 		default:
-			b.createSystemRange(d, request.Records, func() { c.Reply(&wire.Message{}) })
+			b.createSystemRange(d, records, func() { c.Reply(&wire.Message{}) })
 		}
 	})
 }

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -35,11 +36,17 @@ func (p *Plan) Execute(loop event.Loop, done func(error)) {
 		assignments = append(assignments, storeCall{store, &wire.StoreRequest{Operation: &wire.StoreRequest_AssignIdentity{AssignIdentity: assignment}}})
 		lateFences = append(lateFences, storeCall{store, fence})
 	}
-	// A store refuses the loss of a live peer, and takes a loss back if the peer returns. A fence is final.
-	steps := [][]storeCall{losses, fences, assignments, lateFences}
+	// Staging changes nothing, so it comes first. Its parts are sent in order.
+	var staging, creations [][]storeCall
 	for _, creation := range p.listCreations() {
-		steps = append(steps, []storeCall{{p.voters[0], &wire.StoreRequest{Operation: &wire.StoreRequest_CreateSystemRange{CreateSystemRange: creation}}}})
+		parts, last := splitCreation(creation)
+		for _, part := range parts {
+			staging = append(staging, []storeCall{{p.voters[0], part}})
+		}
+		creations = append(creations, []storeCall{{p.voters[0], last}})
 	}
+	// A store refuses the loss of a live peer, and takes a loss back if the peer returns. A fence is final.
+	steps := slices.Concat(staging, [][]storeCall{losses, fences, assignments, lateFences}, creations)
 	peers := rpc.NewPool(loop)
 	runSteps(peers, steps, func(err error) {
 		peers.Close()

@@ -239,7 +239,13 @@ type CreateSystemRange struct {
 	// The receiver chooses the range ID. The generation has the epoch of the receiver's last fence.
 	Range *Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The record with the empty key is the Bootstrap.
-	Records       []*SystemRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*SystemRecord `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Records that exceed a frame are first sent in parts, as the encoding of a CreateSystemRange without other fields. A request
+	// with a part creates nothing, and one with offset 0 discards the earlier parts. A store of version 5 refuses these fields.
+	StagedOffset uint32 `protobuf:"varint,3,opt,name=staged_offset,json=stagedOffset,proto3" json:"staged_offset,omitempty"`
+	StagedPart   []byte `protobuf:"bytes,4,opt,name=staged_part,json=stagedPart,proto3" json:"staged_part,omitempty"`
+	// The SHA-256 of all parts. It replaces records.
+	StagedDigest  []byte `protobuf:"bytes,5,opt,name=staged_digest,json=stagedDigest,proto3" json:"staged_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +290,27 @@ func (x *CreateSystemRange) GetRange() *Descriptor {
 func (x *CreateSystemRange) GetRecords() []*SystemRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *CreateSystemRange) GetStagedOffset() uint32 {
+	if x != nil {
+		return x.StagedOffset
+	}
+	return 0
+}
+
+func (x *CreateSystemRange) GetStagedPart() []byte {
+	if x != nil {
+		return x.StagedPart
+	}
+	return nil
+}
+
+func (x *CreateSystemRange) GetStagedDigest() []byte {
+	if x != nil {
+		return x.StagedDigest
 	}
 	return nil
 }
@@ -364,10 +391,14 @@ const file_zephyr_wire_v1_rebuild_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"}\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xe8\x01\n" +
 	"\x11CreateSystemRange\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +
-	"\arecords\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.SystemRecordR\arecords\"6\n" +
+	"\arecords\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.SystemRecordR\arecords\x12#\n" +
+	"\rstaged_offset\x18\x03 \x01(\rR\fstagedOffset\x12\x1f\n" +
+	"\vstaged_part\x18\x04 \x01(\fR\n" +
+	"stagedPart\x12#\n" +
+	"\rstaged_digest\x18\x05 \x01(\fR\fstagedDigest\"6\n" +
 	"\fSystemRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05valueB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
