@@ -436,6 +436,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Listings collapsed, and reads were shed from the wrong tenant](bugs/read-overload.md)
 - [Caches stayed ready while ranges failed through them](bugs/ready-cache-fails-ranges.md)
 - [The rebuild of a store with thousands of ranges slows down](bugs/rebuild-cost-grows-with-ranges.md)
+- [A rebuild with many recoveries or limits could never finish](bugs/rebuild-exceeds-frame.md)
 - [After a rebuild, keys without a range counted as healthy](bugs/rebuild-hides-keys-without-range.md)
 - [A rebuild trusted an outdated survivor](bugs/rebuild-trusts-outdated-survivor.md)
 - [`recover` ran beside a majority that no fence could reach](bugs/recover-beside-running-majority.md)

@@ -86,8 +86,17 @@ A simulation let some links of a leader flap for 90 s, under 60 writes per secon
 
 A flapping port affects all nodes, and the store then loses its leaderships for good. Gaps of 0.3 s that are 3 s apart are below the monitor's threshold on purpose, and delay a write by at most their length.
 
-The last two rows are [a known issue](../docs/known-issues.md#a-leader-stays-while-only-its-links-to-caches-or-witnesses-flap). A cache reports a store only after a connection has failed, and an `Exclusion` needs more time with
-the fault than without. Counting recurring silences in the cache would catch them. It was not built: an overloaded fleet has such silences on healthy links, the verdict would then move leaders and unlist caches, and no fleet was run with it.
+The last two rows were a known issue. A cache reported a store only after a connection had failed, and an `Exclusion` needs more time with the fault than without.
 With a cache and a witness on each store's machine, those links cannot fail alone.
 
-`TestFlappingLinksOfALeaderStopDelayingWrites` keeps five of these cases.
+Counting recurring silences in the cache was rejected, because an overloaded fleet has them on healthy links. [The fix](../docs/health.md#flapping-links) takes a silence only as a reason to probe. Three things keep an overload from counting:
+the pings have their own connection, the store must have had no pause, and the verdict covers only a minority of the stores and unlists no cache. It needs no `Exclusion`, because the probe outlasts the leadership.
+
+- **Counting the pings that a peer sends anyway** would miss short stalls. After one stall, a peer waits up to 660 ms before its next ping.
+- **The first version found 3 of 6 witnesses flapping,** which is no majority. A store has a second stream to each witness, for its system ranges.
+
+In the simulation, no write of the second 30 s is delayed any more, with either role and four patterns. On real processes with stalls of 0.3 s every 1.2 s, one run per role, the last delayed write came within 9 s.
+A suspected link costs 20 pings per second for 30 s. A store on a host that pauses it every 30 s still keeps its ranges, and so does one with fewer than three stalls in that time.
+`TestLeaderHandsOffWhileOnlyItsLinksToCachesOrWitnessesFlap` and `TestOnlyRecurringStallsOfTheNetworkCountAsFlapping` show it.
+
+`TestFlappingLinksOfALeaderStopDelayingWrites` keeps five of the other cases.

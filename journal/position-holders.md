@@ -128,6 +128,18 @@ a surviving leader also notices an old disk.
   were drained could never change them. Dead holders are now dropped once the cell is fully replicated, and the controller tells a
   store which silent ones it has retired. That fix first gave the dead holders back at the next failure, so only a working store is ever added.
 
+## Not built: a hand-over of positions
+
+A store that has lost three holders while it was down [waits for both others](../docs/known-issues.md#a-returned-store-waits-for-both-of-its-remaining-holders). One could be enough if the remaining holders
+took over the position of each that leaves. `TestHandOverOfPositionsIsSafeOnlyIfNoLostHolderReturns` has that design, with three holders and an ideal hand-over that is atomic and never fails.
+
+- The first version lost a frame without any return: the store counted an answer from before the hand-over. An answer must name the holders that it covers.
+- It is then safe in 70,504 states, provided that no lost holder returns.
+- If one returns with its disk, it forms a quorum with one remaining holder, and the other then admits an old disk. The guarantees allow one or two to return.
+
+So the remaining holders would also have to refuse the old set for good, which makes the hand-over a change of holders without their store, with a persistent record of its own. It would still not help if the three are lost at once, because
+then nobody can read their positions. The wait takes four lost or failed stores besides the returning one, so it stays.
+
 ## Not built: a position in shared memory
 
 A process that restarts without a reboot could prove its disk by a position in shared memory. That would end a rolling restart's wait

@@ -24,10 +24,13 @@ writes. So while a drain can be cancelled, no rule of the stores can end the wai
 The running nodes cannot tell the two apart, whatever they stored up to T. The guarantee forbids service in the second, so the first waits too. Only an order that removes a witness
 for good excludes the second history, and `zephyr remove` is that order.
 
-**Cost.** If half of a cell's witnesses are stopped less than about 20 s before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
+**Cost.** If half of a cell's witnesses are stopped just before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
 
-**Test.** `TestKnownBugRestartedCellWaitsForDrainedWitnesses` shows the wait and its end.
+**Test.** `TestRestartedCellWaitsForDrainedWitnessesThatStopWithIt` shows the wait and its end.
 
 **A shorter wait.** The retirement of a witness is such an order too, and it only waited for half the dead timeout. The controller now retires a drained witness
 as soon as its connection closes, or after 3 s of silence. That needs no new rule in the stores. After a stop of the process, the wait remains only if the stores
-stop within 2 s. A silent machine still takes about 15 s, because the revocation waits for its leases. `TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped` shows it.
+stop within 2 s. A silent machine still took about 15 s, because the revocation waits for its leases. `TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped` shows it.
+
+The stores' list now drops a drained witness as soon as its revocation can no longer be cancelled, so a silent machine takes about 5 s. `TestRestartedCellDoesNotWaitForTheLeasesOfDrainedWitnesses` shows it.
+What remains is the time to notice the stop. The two histories above show that it is necessary, so the manual lists it with the necessary waits.

@@ -3,15 +3,17 @@ package integration
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 	"github.com/zephyrline/zephyr/test/release"
 )
 
@@ -73,13 +75,19 @@ func TestReplacedCellOfVersion5ServesNothingAfterTheFinalization(t *testing.T) {
 	t.Parallel()
 	c := startClusterWithOutdatedCell(t, clusterversion.V5)
 	c.bootOutdatedCell()
-	waitUntil(t, "the controller refuses a node", func() error {
-		for _, node := range c.Nodes() {
-			if content, _ := os.ReadFile(c.GetLogPath(node.Name)); node.Cell == 2 && strings.Contains(string(content), "cell 2 was declared lost") {
+	loop, err := transport.NewLoop(transport.LoopConfig{})
+	require.NoError(t, err)
+	defer loop.Close()
+	waitUntil(t, "the cell's controller knows of the replacement", func() (failures error) {
+		for _, name := range c.listStoreNames(2) {
+			query := &wire.Control{Cell: 2, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}
+			reply, err := transport.Call(newShortContext(t), loop, c.getNode(name).Address, &wire.Message{Body: &wire.Message_Control{Control: query}})
+			if reply.GetError().GetIsCellReplaced() {
 				return nil
 			}
+			failures = errors.Join(failures, err, fmt.Errorf("%s has answered %v", name, reply))
 		}
-		return errors.New("no node of cell 2 has logged the replacement")
+		return failures
 	})
 	c.requireOutdatedCellServesNothing()
 }
