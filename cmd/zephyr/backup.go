@@ -50,7 +50,11 @@ Each store writes its own files, so all stores and this command must reach the U
 		if options.Location, options.Progress = location, command.ErrOrStderr(); *isFull {
 			options.Mode = backup.Full
 		} else if *isPartial {
-			options.Mode = backup.Partial
+			options.Mode, options.Timeout = backup.Partial, endpoint.timeout
+			if options.VerifyingCluster, err = backupclient.ConnectVerifyingCluster(endpoint.admin, endpoint.certificateDirectory); err != nil {
+				return err
+			}
+			defer options.VerifyingCluster.Loader.Close()
 		}
 		source := backupclient.Cluster{Admin: endpoint.admin, Timeout: endpoint.timeout, SkipsOutages: *isPartial}
 		summary, err := backupclient.BackUp(command.Context(), source, files, options)

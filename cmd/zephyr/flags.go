@@ -95,15 +95,8 @@ func addEndpointFlags(command *cobra.Command, defaultTimeout time.Duration, role
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of each request")
 	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
 	command.PreRunE = func(*cobra.Command, []string) error {
-		if _, _, err := net.SplitHostPort(f.endpoint); err != nil || strings.Contains(f.endpoint, "/") {
-			return newUsageError("--endpoint is %q, expected HOST:PORT", f.endpoint)
-		}
 		if f.timeout <= 0 {
 			return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
-		}
-		httpClient, err := adminclient.NewHTTPClientForRole(f.certificateDirectory, role)
-		if err != nil {
-			return err
 		}
 		var options []connect.ClientOption
 		if flags.Changed("cluster-id") {
@@ -112,13 +105,24 @@ func addEndpointFlags(command *cobra.Command, defaultTimeout time.Duration, role
 			}
 			options = append(options, withHeader(httpapi.ClusterIDHeader, *clusterID))
 		}
-		baseURL := adminclient.GetBaseURL(f.endpoint, f.certificateDirectory)
-		f.metadata = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, options...)
-		f.metadataWriter = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, append(options, connect.WithProtoJSON())...)
-		f.admin = zephyrv1connect.NewAdminServiceClient(httpClient, baseURL, options...)
-		return nil
+		return f.createClients(role, options...)
 	}
 	return f
+}
+
+func (f *endpointFlags) createClients(role string, options ...connect.ClientOption) error {
+	if _, _, err := net.SplitHostPort(f.endpoint); err != nil || strings.Contains(f.endpoint, "/") {
+		return newUsageError("--endpoint is %q, expected HOST:PORT", f.endpoint)
+	}
+	httpClient, err := adminclient.NewHTTPClientForRole(f.certificateDirectory, role)
+	if err != nil {
+		return err
+	}
+	baseURL := adminclient.GetBaseURL(f.endpoint, f.certificateDirectory)
+	f.metadata = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, options...)
+	f.metadataWriter = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, append(options, connect.WithProtoJSON())...)
+	f.admin = zephyrv1connect.NewAdminServiceClient(httpClient, baseURL, options...)
+	return nil
 }
 
 func withHeader(name, value string) connect.ClientOption {

@@ -41,7 +41,10 @@ Each span of the backup is the state of its range at a committed position. If th
 has a backup of the same cluster with a newer state of a span, that is kept. Unless the
 disks of all its voters are given, a span may lack later writes, and restore needs
 --allow-partial. Every other readable write goes to a separate file, which only
-"zephyr import-unproven" loads.` + backupURLHelp,
+"zephyr import-unproven" loads.
+
+The command verifies every file of that earlier backup. With --endpoint, the stores of
+a running cluster read them, such as those of the surviving cells.` + backupURLHelp,
 		Args: cobra.MinimumNArgs(1),
 	}
 	config := salvage.Config{FS: vfs.Default, LinkFile: os.Symlink, EngineMemoryBytes: salvageEngineMemoryBytes, OpenRepository: openSalvageRepository}
@@ -54,8 +57,27 @@ disks of all its voters are given, a span may lack later writes, and restore nee
 	})
 	directory := flags.String("temp-dir", os.TempDir(), "`DIR` for about three times the size of the logs, the unproven writes, and the state of a disk in format 1")
 	isJSON := flags.Bool("json", false, "print JSON")
+	endpoint := &endpointFlags{timeout: salvageTimeout}
+	flags.StringVar(&endpoint.endpoint, "endpoint", "", "`HOST:PORT` of a cache whose cluster verifies the earlier backup (default: this command does)")
+	flags.StringVar(&endpoint.certificateDirectory, "certs-dir", "", "with --endpoint, use TLS with the admin certificate in `DIR`")
 
 	command.RunE = func(command *cobra.Command, paths []string) (err error) {
+		options := backupclient.Options{Mode: backup.Partial, Progress: command.ErrOrStderr(), Timeout: salvageTimeout}
+		if flags.Changed("endpoint") {
+			if err = endpoint.createClients(certs.RoleAdmin); err == nil {
+				options.VerifyingCluster, err = backupclient.ConnectVerifyingCluster(endpoint.admin, endpoint.certificateDirectory)
+			}
+			if err != nil {
+				return err
+			}
+			defer options.VerifyingCluster.Loader.Close()
+			// A wrong endpoint is reported before the disks are read.
+			if _, err := options.VerifyingCluster.Loader.ListCells(command.Context(), endpoint.admin); err != nil {
+				return fmt.Errorf("--endpoint: %w", err)
+			}
+		} else if flags.Changed("certs-dir") {
+			return newUsageError("--certs-dir needs --endpoint")
+		}
 		if config.TemporaryDirectory, err = os.MkdirTemp(*directory, "zephyr-salvage-"); err != nil {
 			return fmt.Errorf("--temp-dir: %w", err)
 		}
@@ -66,7 +88,7 @@ disks of all its voters are given, a span may lack later writes, and restore nee
 		}
 		defer output.Close()
 		config.Paths, config.Logger = paths, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		summary, err := runSalvage(command, config, output)
+		summary, err := runSalvage(command, config, options, output)
 		if err != nil || summary.UnprovenKeyCount == 0 {
 			err = errors.Join(err, os.Remove(output.Name()))
 		} else {
@@ -87,7 +109,7 @@ func createUnprovenFile(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 }
 
-func runSalvage(command *cobra.Command, config salvage.Config, output *os.File) (*salvageSummary, error) {
+func runSalvage(command *cobra.Command, config salvage.Config, options backupclient.Options, output *os.File) (*salvageSummary, error) {
 	files, location, err := openBackups(command, "to", salvageTimeout)
 	if err != nil {
 		return nil, err
@@ -98,7 +120,7 @@ func runSalvage(command *cobra.Command, config salvage.Config, output *os.File) 
 		return nil, err
 	}
 	defer source.Close()
-	options := backupclient.Options{Location: location, Mode: backup.Partial, Progress: command.ErrOrStderr()}
+	options.Location = location
 	if summary.Summary, err = backupclient.BackUp(ctx, source, files, options); err != nil {
 		return nil, err
 	}

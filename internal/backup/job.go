@@ -80,6 +80,9 @@ type jobPlan struct {
 	followsUnknownCluster bool
 	// trustsExports is set by TrustExports.
 	trustsExports bool
+	// verify and verifyConcurrency are set by SetVerifier.
+	verify            func(context.Context, *zephyrv1.BackupPart) error
+	verifyConcurrency int
 }
 
 // NewJob is OpenJob for a job without segments.

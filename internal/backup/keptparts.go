@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -11,7 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
 
-// A partial backup keeps previous parts without an export, so the job itself verifies them. It leaves a gap for a damaged one.
+// A partial backup keeps previous parts without an export, so the job has them verified. It leaves a gap for a damaged one.
 
 // KeepsPreviousParts reports whether the job is partial and has a previous backup.
 func (j *Job) KeepsPreviousParts() bool { return j.mode == Partial && j.previousManifest != nil }
@@ -19,6 +20,18 @@ func (j *Job) KeepsPreviousParts() bool { return j.mode == Partial && j.previous
 // TrustExports states that each export verifies the files that it reuses. The job then reads only the parts that Skip
 // keeps, instead of all previous ones. It must precede the first segment.
 func (j *Job) TrustExports() { j.trustsExports = true }
+
+// SetVerifier makes the job call verify in place of [VerifyPart], for up to concurrency parts of a segment at a time. It must precede the first segment.
+func (j *Job) SetVerifier(verify func(context.Context, *zephyrv1.BackupPart) error, concurrency int) {
+	j.verify, j.verifyConcurrency = verify, concurrency
+}
+
+func (j *Job) verifyPart(ctx context.Context, part *zephyrv1.BackupPart) error {
+	if j.verify != nil {
+		return j.verify(ctx, part)
+	}
+	return VerifyPart(ctx, j.files, part)
+}
 
 func (j *Job) removeDamagedPreviousParts(ctx context.Context) error {
 	if j.trustsExports {
@@ -51,13 +64,13 @@ func (j *Job) removeDamagedKeptParts(ctx context.Context) error {
 func (j *Job) findDamagedParts(ctx context.Context, parts []*zephyrv1.BackupPart) ([]*zephyrv1.BackupPart, error) {
 	damaged := make([]*zephyrv1.BackupPart, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(MaxConcurrentReads)
+	group.SetLimit(cmp.Or(j.verifyConcurrency, MaxConcurrentReads))
 	for index, part := range parts {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			err := VerifyPart(ctx, j.files, part)
+			err := j.verifyPart(ctx, part)
 			if errors.Is(err, errChecksumMismatch) {
 				damaged[index], err = part, nil
 			}

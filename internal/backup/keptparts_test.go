@@ -29,13 +29,12 @@ func (r *countingRepository) Read(ctx context.Context, name string, buffer []byt
 }
 
 // runPartialJob skips the keys from firstSkippedIndex on. It returns the bytes that the job, and not an export, has read.
-func (f *fixture) runPartialJob(trustsExports bool, firstSkippedIndex int) (manifest *zephyrv1.BackupManifest, readBytes int64) {
+func (f *fixture) runPartialJob(firstSkippedIndex int) (manifest *zephyrv1.BackupManifest, readBytes int64) {
 	ctx, files := f.t.Context(), &countingRepository{Repository: f.files}
 	root, err := backup.OpenJob(ctx, files, nil, backup.Partial, time.Unix(1, 0))
 	require.NoError(f.t, err)
-	if require.True(f.t, root.KeepsPreviousParts()); trustsExports {
-		root.TrustExports()
-	}
+	require.True(f.t, root.KeepsPreviousParts())
+	root.TrustExports()
 	job, err := root.StartSegment(ctx, backup.AllBounds())
 	require.NoError(f.t, err)
 	for _, request := range job.Plan([][]byte{getKey(firstSkippedIndex)}) {
@@ -64,7 +63,7 @@ func TestPartialBackupOfAClusterReadsOnlyThePartsThatItSkips(t *testing.T) {
 	const keyCount = 8000
 	f := newFixture(t, 1, keyCount)
 	totalBytes := countBaseBytes(f.backUp())
-	manifest, readBytes := f.runPartialJob(true, keyCount*9/10)
+	manifest, readBytes := f.runPartialJob(keyCount * 9 / 10)
 	require.Greater(t, readBytes, totalBytes/20)
 	require.Less(t, readBytes, totalBytes/3)
 	f.requireBackup(manifest.Number, f.records)
@@ -74,16 +73,7 @@ func TestPartialBackupOfAClusterKeepsAndReusesNoDamagedPart(t *testing.T) {
 	const keyCount, firstSkippedIndex = 2000, 1200
 	f := newFixture(t, 1, keyCount)
 	f.damageFiles(f.backUp().Number)
-	manifest, _ := f.runPartialJob(true, firstSkippedIndex)
+	manifest, _ := f.runPartialJob(firstSkippedIndex)
 	require.Len(t, backup.ListGaps(manifest.Parts), 1)
 	require.Len(t, f.readBackup(manifest.Number), firstSkippedIndex)
-}
-
-// The disks of a salvage have a small share of a fleet's keys. See journal/bugs/salvage-verifies-in-one-process.md.
-func TestKnownBugSalvageOfAFewKeysReadsTheWholePreviousBackup(t *testing.T) {
-	const keyCount = 8000
-	f := newFixture(t, 1, keyCount)
-	totalBytes := countBaseBytes(f.backUp())
-	_, readBytes := f.runPartialJob(false, keyCount/100)
-	require.GreaterOrEqual(t, readBytes, totalBytes)
 }

@@ -1,4 +1,4 @@
-# A salvage or a partial backup verifies every file from one process
+# A salvage or a partial backup verified every file from one process
 
 **Found by** [the work on backups of a fleet](../fleet-backups.md#what-stands-in-the-way), from the code.
 
@@ -6,8 +6,14 @@
 
 **Cause.** Both commands read every file of the previous backup before they planned a segment, so that their result can be restored.
 
-**Fix of the partial backup.** Stores of version 6 verify each file that their export reuses, so those were read twice. In a finalized cluster the command now verifies only the parts that it keeps for skipped spans. With one lost cell, that is this cell's share. Stores of earlier versions do not verify them, so there it still reads everything.
+**Fix.** Stores of version 6 verify each file that their export reuses, so those were read twice. In a finalized cluster a partial backup now verifies only the parts that it keeps for skipped spans.
 
-**The salvage is open.** It keeps nearly all parts of a fleet's backup, and has no cluster that could read them. Keeping them unread would make the result fail at its restore, where today a damaged part becomes a reported gap. A fix would spread the reading over several machines.
+A salvage keeps nearly all parts of a fleet's backup. Keeping them unread would make the result fail at its restore, where a damaged part now becomes a reported gap. So both commands have the stores of a running cluster
+read them, with the request by which a restore verifies files, two per store at a time. A salvage needs `--endpoint` for that, because its disks name no cache. After any failure of a store the command reads that part
+itself, so a store that cannot reach the files causes no gap. With a backup of 12 MiB and one of two cells lost, the salvage's process read 13 MiB without the flag and 1.0 to 1.4 MiB with it, and that of a partial backup none.
 
-**Tests.** `TestPartialBackupOfAClusterReadsOnlyThePartsThatItSkips`, `TestPartialBackupOfAClusterKeepsAndReusesNoDamagedPart` and `TestPartialBackupLeavesTheVerificationToTheStoresFromVersion6On`. `TestKnownBugSalvageOfAFewKeysReadsTheWholePreviousBackup` shows the rest.
+**Cost.** One more listing of the ranges. A partial backup that cannot reach the native ports waits for its calls to time out, once.
+
+**What remains.** Without a running cluster of version 5 or later, no other machine can read the files. The command still reads and writes the list of parts.
+
+**Tests.** `TestStoresVerifyThePartsThatASalvageKeeps`, `TestPartialBackupOfAClusterReadsOnlyThePartsThatItSkips`, `TestPartialBackupOfAClusterKeepsAndReusesNoDamagedPart` and `TestPartialBackupLeavesTheVerificationToTheStoresFromVersion6On`.

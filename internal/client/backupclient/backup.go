@@ -45,6 +45,9 @@ type Options struct {
 	// KeepCount, unless it is 0, is the number of backups that remain afterwards.
 	KeepCount int
 	Progress  io.Writer
+	// VerifyingCluster, unless it is nil, verifies the previous parts that a partial backup keeps. Timeout limits its listing.
+	VerifyingCluster *VerifyingCluster
+	Timeout          time.Duration
 }
 
 // BackUp adds a backup of source to files.
@@ -77,6 +80,9 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 		}
 	} else if disks, hasClusterID := source.(interface{ GetClusterID() uint64 }); hasClusterID {
 		err = job.SetClusterID(disks.GetClusterID()) // They may supply no part.
+	}
+	if err == nil && job.KeepsPreviousParts() && options.VerifyingCluster != nil {
+		err = delegateVerification(ctx, job, files, options)
 	}
 	if err != nil {
 		return nil, err
