@@ -224,6 +224,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A cache exited before its load balancer noticed](bugs/cache-exits-before-health-checks-fail.md)
 - [A cache kept an outdated span for good](bugs/cache-keeps-outdated-span.md)
 - [Caches that could not reach the store of the controller went unnoticed](bugs/caches-cut-off-from-controller.md)
+- [`restore --cell` reported that all keys serve, although their new cell was lost too](bugs/cell-restore-reports-lost-keys.md)
 - [One damaged file made the restore of a cell refuse the intact backup](bugs/cell-restore-skips-verification.md)
 - [The restore of a cell succeeded without having loaded anything](bugs/cell-restore-trusts-incomplete-listing.md)
 - [A cell without witnesses stopped at the loss of one store](bugs/cell-without-witnesses.md)

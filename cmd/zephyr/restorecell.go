@@ -15,6 +15,7 @@ type restoreMode struct {
 	lostCell             int
 	isEmpty, isAbandoned bool
 	isStopConfirmed      bool
+	hasNoNewCopies       bool
 }
 
 func addRestoreModeFlags(command *cobra.Command) *restoreMode {
@@ -23,6 +24,8 @@ func addRestoreModeFlags(command *cobra.Command) *restoreMode {
 	flags.BoolVar(&mode.isEmpty, "empty", false, "with --cell and without --from, give up its objects and make its keys writable")
 	flags.BoolVar(&mode.isStopConfirmed, "confirm-stopped", false,
 		"with --cell, confirm without a prompt that all machines of that cell are off and stay off, and that no garbage collector has freed or will free bytes of the backup's objects")
+	flags.BoolVar(&mode.hasNoNewCopies, "confirm-no-new-copies", false,
+		`with --cell, confirm that no "restore --bucket" has run since the backup began, so that the command needs no range of the other cells`)
 	flags.BoolVar(&mode.isAbandoned, "abandon", false, "without --from, end an interrupted restore of a whole cluster, and keep what it has loaded")
 	command.MarkFlagsMutuallyExclusive("bucket", "cell", "verify-only", "abandon")
 	for _, name := range []string{"from", "number", "allow-partial"} {
@@ -39,6 +42,8 @@ func (m *restoreMode) checkFlags() error {
 		return newUsageError("--empty needs --cell")
 	case m.lostCell == 0 && m.isStopConfirmed:
 		return newUsageError("--confirm-stopped needs --cell")
+	case m.lostCell == 0 && m.hasNoNewCopies:
+		return newUsageError("--confirm-no-new-copies needs --cell")
 	}
 	return nil
 }
@@ -72,6 +77,11 @@ func printCellResult(command *cobra.Command, result backupclient.CellResult, isJ
 	if result.Number != 0 && len(result.Spans) > 0 {
 		fmt.Fprintf(writer, "restored from backup %d\n", result.Number)
 	}
-	fmt.Fprintln(writer, "all keys of the cell take reads and writes")
+	for _, span := range result.UnavailableSpans {
+		fmt.Fprintln(writer, "unavailable until another lost cell is restored:", span)
+	}
+	if len(result.UnavailableSpans) == 0 {
+		fmt.Fprintln(writer, "all keys of the cell take reads and writes")
+	}
 	return nil
 }

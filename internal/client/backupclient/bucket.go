@@ -212,10 +212,8 @@ func (r *bucketRestorer) prepareLoad(ctx context.Context, plan importer.Plan) er
 	if err := r.markTargetAsRestored(ctx); err != nil {
 		return err
 	}
-	for _, bucket := range r.otherBuckets {
-		if err := r.moveSharedGarbage(ctx, bucket, plan); err != nil {
-			return err
-		}
+	if err := r.moveSharedGarbage(ctx, plan); err != nil {
+		return err
 	}
 	if r.attachments.WriteCount > 0 {
 		if err := r.restoreAttachments(ctx, plan); err != nil {

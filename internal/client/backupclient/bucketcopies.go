@@ -125,15 +125,7 @@ func (r *bucketRestorer) isBackupOfThisCluster(ctx context.Context) (isOwnBackup
 func (r *bucketRestorer) findSharingBucket(ctx context.Context, buckets []string) (string, error) {
 	for _, bucket := range buckets {
 		// A restore opens its span before it releases its claim in the first range, and has keys by the time that it closes its span.
-		span, isOpen := getBucketSpan(bucket, keys.Objects), false
-		err := r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
-			isOpen = isOpen || slices.ContainsFunc(target.ImportHistory.GetSpans(), func(record *wire.LoadedSpan) bool {
-				return record.Kind == importhistory.Open && string(record.Run.InputId) != unprovenInputID &&
-					span.Overlaps(storage.Span{Start: record.StartKey, End: record.EndKey})
-			})
-			return nil
-		})
-		if isOpen || err != nil {
+		if isOpen, err := r.hasOpenSpan(ctx, bucket); isOpen || err != nil {
 			return bucket, err
 		}
 		if key, err := r.findFirstKey(ctx, bucket, keys.Objects, keys.History, keys.Attachments); key != nil || err != nil {
@@ -141,4 +133,16 @@ func (r *bucketRestorer) findSharingBucket(ctx context.Context, buckets []string
 		}
 	}
 	return "", nil
+}
+
+// hasOpenSpan reports whether bucket has a claim or an unfinished import.
+func (r *bucketRestorer) hasOpenSpan(ctx context.Context, bucket string) (isOpen bool, _ error) {
+	span := getBucketSpan(bucket, keys.Objects)
+	err := r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+		isOpen = isOpen || slices.ContainsFunc(target.ImportHistory.GetSpans(), func(record *wire.LoadedSpan) bool {
+			return record.Kind == importhistory.Open && string(record.Run.InputId) != unprovenInputID && span.Overlaps(storage.Span{Start: record.StartKey, End: record.EndKey})
+		})
+		return nil
+	})
+	return isOpen, err
 }

@@ -1,7 +1,6 @@
 package backupclient
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,17 +8,9 @@ import (
 	"iter"
 	"time"
 
-	"connectrpc.com/connect"
-
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 )
-
-// maxPendingEntries bounds the garbage entries that wait for their acknowledgement.
-const maxPendingEntries = 1000
 
 // garbageCount describes entries of the garbage queue.
 type garbageCount struct {
@@ -53,42 +44,6 @@ func (r *bucketRestorer) countReclaimedGarbage(ctx context.Context) error {
 	remaining, err := r.countGarbage(ctx, r.TargetBucket, r.plan, r.garbage.newestAt)
 	r.result.RemovedGarbageCount += r.garbage.count - remaining.count
 	return err
-}
-
-// moveSharedGarbage moves the entries of bucket that have restored locations to the keys of the target, whose loads delete
-// them. So a key that a client takes keeps its entries. A target below version 6 would keep all, so there they are only removed.
-func (r *bucketRestorer) moveSharedGarbage(ctx context.Context, bucket string, plan importer.Plan) error {
-	var run *wire.ImportRun
-	if plan.Run != nil {
-		run = plan.Run.CloneVT()
-		run.InputId = fmt.Appendf(nil, "garbage of %s for %s", bucket, plan.Run.InputId)
-	}
-	var entries []importer.GarbageEntry
-	var versions []*zephyrv1.ObjectVersion
-	moveEntries := func() error {
-		defer func() { entries, versions = nil, nil }()
-		if r.reclaimsGarbage && len(entries) > 0 {
-			if err := r.Loader.CopyGarbage(ctx, entries, run, keys.Encode(r.TargetBucket, "")); err != nil {
-				return err
-			}
-		}
-		return r.acknowledgeGarbage(ctx, versions)
-	}
-	err := r.visitGarbage(ctx, bucket, plan, func(key, garbageValue []byte) error {
-		value, enqueuedAt := keys.DecodeGarbageValue(garbageValue)
-		if enqueuedAt.After(r.garbage.newestAt) {
-			r.garbage.newestAt = enqueuedAt
-		}
-		entries = append(entries, importer.GarbageEntry{Key: keys.Encode(r.TargetBucket, string(key)), Value: bytes.Clone(garbageValue)})
-		if versions = append(versions, &zephyrv1.ObjectVersion{Bucket: bucket, Key: string(key), Version: keys.GetRevision(value)}); len(versions) < maxPendingEntries {
-			return nil
-		}
-		return moveEntries()
-	})
-	if err != nil {
-		return err
-	}
-	return moveEntries()
 }
 
 // visitGarbage calls visit for the entries of bucket that have the key and the location of a version or attachment that plan
@@ -126,20 +81,6 @@ func (r *bucketRestorer) visitGarbage(ctx context.Context, bucket string, plan i
 	})
 	if err != nil && !errors.Is(err, errStopped) {
 		return fmt.Errorf("compare the garbage queue of bucket %s with the backup: %w", bucket, err)
-	}
-	return nil
-}
-
-func (r *bucketRestorer) acknowledgeGarbage(ctx context.Context, entries []*zephyrv1.ObjectVersion) error {
-	for batch := range keys.BatchAcknowledgements(entries) {
-		err := adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
-			_, err := r.Metadata.AckGarbage(ctx, connect.NewRequest(&zephyrv1.AckGarbageRequest{Entries: batch}))
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		r.result.RemovedGarbageCount += len(batch)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -32,6 +33,8 @@ type CellResult struct {
 	Number uint32 `json:"number"`
 	// Spans are the keys that this run has opened.
 	Spans []string `json:"spans"`
+	// UnavailableSpans are in other lost cells, to which an earlier run may have given keys of this one.
+	UnavailableSpans []string `json:"unavailable_spans,omitempty"`
 }
 
 // RestoreCell gives the keys of lostCell new ranges in the other cells, and opens each once it has loaded its keys
@@ -63,9 +66,11 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 	}
 	// A listing can miss a range that is splitting or migrating, so only one without gaps ends the loop.
 	for {
-		spans, err := listClosedSpans(ctx, lostCell, options)
-		if err != nil || len(spans) == 0 {
+		spans, otherLostSpans, err := listClosedSpans(ctx, lostCell, options)
+		if err != nil {
 			return result, err
+		} else if len(spans) == 0 {
+			return result, result.addUnavailableSpans(otherLostSpans)
 		}
 		if files == nil {
 			err = bulkjob.ForEach(ctx, spans, loader.getConcurrency(), func(ctx context.Context, span storage.Span) error {
@@ -88,6 +93,17 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 	}
 }
 
+// addUnavailableSpans returns an error if the run has opened nothing, because all keys of its cell may then be among spans.
+func (r *CellResult) addUnavailableSpans(spans []storage.Span) error {
+	for _, span := range spans {
+		r.UnavailableSpans = append(r.UnavailableSpans, backup.FormatBounds(encodeBounds(span)))
+	}
+	if len(spans) > 0 && len(r.Spans) == 0 {
+		return fmt.Errorf("no range of the cell is left to load, but another lost cell may have taken its keys: %s is unavailable until you restore that cell", r.UnavailableSpans[0])
+	}
+	return nil
+}
+
 // checkOwnBackup refuses the backup of another cluster. It asks for no user key, which may be in the lost cell.
 func checkOwnBackup(ctx context.Context, manifest *zephyrv1.BackupManifest, options RestoreOptions) error {
 	return adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
@@ -105,6 +121,8 @@ type cellRestorer struct {
 	lostCell uint32
 	// verified has the user keys whose files this run has read.
 	verified importhistory.SpanSet
+	// mayHaveGarbage is set once the backup may have garbage entries of those keys.
+	mayHaveGarbage bool
 }
 
 // checkBeforeReplacement refuses a backup that lacks keys of the cell or has a damaged file of them, while the cell could still
@@ -143,7 +161,7 @@ func (l *cellRestorer) checkBeforeReplacement(ctx context.Context) error {
 // chooseKey is that of verifyStreams.
 func (l *cellRestorer) verifySpans(ctx context.Context, spans []storage.Span, allowsGaps bool, chooseKey func(stream) []byte) error {
 	spans = importhistory.NewSpanSet(slices.DeleteFunc(slices.Clone(spans), l.verified.Covers))
-	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, allowsGaps)
+	totalBytes, err := l.measureLostSpans(ctx, spans, allowsGaps)
 	if err == nil {
 		err = l.verifyStreams(ctx, l.newSpanVisitor(spans, totalBytes), totalBytes, chooseKey)
 	}
@@ -164,12 +182,10 @@ func (l *cellRestorer) newSpanVisitor(spans []storage.Span, totalBytes uint64) s
 	}
 }
 
-// measureLostSpans returns the bytes that manifest has of spans, or an error if it lacks any of their keys.
-func measureLostSpans(
-	ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest, spans []storage.Span, allowsGaps bool,
-) (totalBytes uint64, _ error) {
+// measureLostSpans returns the bytes that the backup has of spans, or an error if it lacks any of their keys.
+func (l *cellRestorer) measureLostSpans(ctx context.Context, spans []storage.Span, allowsGaps bool) (totalBytes uint64, _ error) {
 	for _, span := range spans {
-		summary, err := summarizeSpan(ctx, files, manifest, encodeBounds(span))
+		summary, err := summarizeSpan(ctx, l.files, l.manifest, encodeBounds(span))
 		if err != nil {
 			return 0, err
 		}
@@ -177,7 +193,7 @@ func measureLostSpans(
 		if err := summary.checkRestorability(allowsGaps); err != nil {
 			return 0, err
 		}
-		totalBytes += summary.TotalBytes
+		totalBytes, l.mayHaveGarbage = totalBytes+summary.TotalBytes, l.mayHaveGarbage || summary.mayHaveGarbage()
 	}
 	return totalBytes, nil
 }
@@ -187,7 +203,11 @@ func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.S
 	if err := l.verifySpans(ctx, spans, l.AllowsGaps, func(s stream) []byte { return s.span.Start }); err != nil {
 		return err
 	}
-	totalBytes, err := measureLostSpans(ctx, l.files, l.manifest, spans, l.AllowsGaps)
+	totalBytes, err := l.measureLostSpans(ctx, spans, l.AllowsGaps)
+	var links copyLinks
+	if err == nil && l.mayHaveGarbage {
+		links, err = l.readCopyLinks(ctx, spans)
+	}
 	if err != nil {
 		return err
 	}
@@ -209,15 +229,30 @@ func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.S
 		return err
 	}
 	var recordCount atomic.Int64
-	return bulkjob.ReportProgress(l.Progress, func() string { return fmt.Sprintf("loaded %d records", recordCount.Load()) }, func() error {
+	var mutex sync.Mutex
+	var deferred []loadedRange
+	openRange := func(ctx context.Context, loaded loadedRange) error {
+		if len(links.listBuckets(loaded.span)) == 0 {
+			return openRanges(ctx, loaded.loader, loaded.span, loaded.run)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		deferred = append(deferred, loaded)
+		return nil
+	}
+	err = bulkjob.ReportProgress(l.Progress, func() string { return fmt.Sprintf("loaded %d records", recordCount.Load()) }, func() error {
 		return l.runStreams(ctx, l.newSpanVisitor(spans, totalBytes), func(ctx context.Context, s stream) error {
-			return l.restoreClosedStream(ctx, s, l.lostCell, &recordCount)
+			return l.restoreClosedStream(ctx, s, l.lostCell, &recordCount, openRange)
 		})
 	})
+	if err != nil {
+		return err
+	}
+	return bulkjob.ForEach(ctx, deferred, l.getConcurrency(), links.openWithoutGarbageOfCopies)
 }
 
-// restoreClosedStream loads and opens the ranges of s. A closed range merges with no other, so none reaches beyond s.
-func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCell uint32, recordCount *atomic.Int64) error {
+// restoreClosedStream loads the ranges of s, and calls openRange for each. A closed range merges with no other, so none reaches beyond s.
+func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCell uint32, recordCount *atomic.Int64, openRange func(context.Context, loadedRange) error) error {
 	inputID := computeInputID(l.manifest)
 	var closed []*wire.ImportTarget
 	err := l.Loader.VisitRanges(ctx, s.span.Start, s.span.End, func(target *wire.ImportTarget) error {
@@ -256,7 +291,7 @@ func (l *streamLoader) restoreClosedStream(ctx context.Context, s stream, lostCe
 			err = openUnprovenSpan(ctx, loader, span, run)
 		}
 		if err == nil {
-			err = openRanges(ctx, loader, span, run)
+			err = openRange(ctx, loadedRange{loader, span, run})
 		}
 		if err != nil {
 			return err

@@ -19,6 +19,8 @@ import (
 type cellListing struct {
 	// closed are the ranges that replace its keys and are not open yet, and remaining are those that it still has.
 	closed, remaining []storage.Span
+	// serving are the open ranges of the cells that have answered.
+	serving []storage.Span
 	// unreported are the keys for which no cell lists a range. With hasOtherLostCell, they include those of that cell.
 	unreported       []storage.Span
 	hasOtherLostCell bool
@@ -44,6 +46,8 @@ func listLostCell(ctx context.Context, lostCell uint32, options RestoreOptions) 
 			return
 		} else if listed.RestoringCell == lostCell {
 			listing.closed = append(listing.closed, span)
+		} else if listed.RestoringCell == 0 && !listed.IsLoadUnknown {
+			listing.serving = append(listing.serving, span)
 		}
 		if listed.Leader != "" && !listed.IsLoadUnknown && listed.State != "unavailable" {
 			keysByLeader[storeName{listed.Cell, listed.Leader}] = listed.StartKey
@@ -82,11 +86,14 @@ func checkDeclaredLosses(ctx context.Context, cells map[uint32]bool, options Res
 }
 
 // listClosedSpans returns the bounds of the ranges that replace keys of lostCell, and are not open yet. It returns
-// none only if no such range can be missing from the listing.
-func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOptions) (spans []storage.Span, err error) {
+// none only if no such range can be missing from the listing, and then also the keys of other lost cells.
+func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOptions) (spans, otherLostSpans []storage.Span, err error) {
 	var earlierGaps []storage.Span
 	err = adminclient.CallWithRetries(ctx, options.Loader.Timeout, func(ctx context.Context) error {
 		listing, err := listLostCell(ctx, lostCell, options)
+		if otherLostSpans = nil; listing.hasOtherLostCell {
+			otherLostSpans = listing.unreported
+		}
 		if spans = listing.closed; err != nil || len(spans) > 0 || len(listing.unreported)+len(listing.remaining) == 0 {
 			return err
 		}
@@ -100,5 +107,5 @@ func listClosedSpans(ctx context.Context, lostCell uint32, options RestoreOption
 		_, err = options.Admin.ReplaceCell(ctx, connect.NewRequest(&zephyrv1.ReplaceCellRequest{Cell: lostCell}))
 		return err
 	})
-	return spans, err
+	return spans, otherLostSpans, err
 }

@@ -36,6 +36,8 @@ type RestoreOptions struct {
 	AllowsGaps bool
 	// IsRepositoryReadOnly keeps a restore of a whole cluster from recording its first version for later ones.
 	IsRepositoryReadOnly bool
+	// HasNoNewCopies is the operator's statement, for the restore of a cell, that no bucket has been restored since the backup began.
+	HasNoNewCopies bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
 	IsVerificationOnly bool
 	// Location is where the stores find the files. If it is nil, or they do not, the command reads the files.
@@ -157,6 +159,11 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 		return fmt.Errorf("%w; restore into a new cluster, and keep clients away until that succeeds", err)
 	} else if err != nil {
 		return err
+	}
+	if r.summary.mayHaveGarbage() {
+		if err := r.removeGarbageOfCopies(ctx); err != nil {
+			return err
+		}
 	}
 	marker = marker.CloneVT()
 	marker.IsComplete = true

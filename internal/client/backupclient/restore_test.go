@@ -162,7 +162,8 @@ func (a gappedAdmin) ReplaceCell(context.Context, *connect.Request[zephyrv1.Repl
 
 func TestUnrelatedGapDoesNotBlockTheRestoreOfACell(t *testing.T) {
 	listSpans := func(admin gappedAdmin) ([]storage.Span, error) {
-		return listClosedSpans(t.Context(), 2, RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}})
+		spans, _, err := listClosedSpans(t.Context(), 2, RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}})
+		return spans, err
 	}
 	errUnreported := errors.New("a cell lacks the report of a new range")
 	spans, err := listSpans(gappedAdmin{restoringCell: 2, replacement: errUnreported})
@@ -183,4 +184,18 @@ func TestFileOfALeaderlessRangeIsVerifiedBeforeTheReplacement(t *testing.T) {
 	options := RestoreOptions{Admin: gappedAdmin{}, AllowsGaps: true, Loader: &importer.Loader{Timeout: time.Minute}, Progress: io.Discard}
 	restorer := &cellRestorer{streamLoader: newStreamLoader(options, &backuptest.Repository{}, manifest, nil), lostCell: 2}
 	require.ErrorContains(t, restorer.checkBeforeReplacement(t.Context()), "read backup file data/00000001/01")
+}
+
+// replacedCellAdmin has replaced cell 2, and lost cell 3.
+type replacedCellAdmin struct{ lostCellAdmin }
+
+func (replacedCellAdmin) ReplaceCell(context.Context, *connect.Request[zephyrv1.ReplaceCellRequest]) (*connect.Response[zephyrv1.ReplaceCellResponse], error) {
+	return connect.NewResponse(&zephyrv1.ReplaceCellResponse{}), nil
+}
+
+func TestCellRestoreFailsIfAnotherLostCellMayHaveAllItsKeys(t *testing.T) {
+	admin := replacedCellAdmin{lostCellAdmin{incompleteCells: []uint32{3}}}
+	result, err := RestoreCell(t.Context(), nil, 2, RestoreOptions{Admin: admin, Loader: &importer.Loader{Timeout: time.Minute}, Progress: io.Discard})
+	require.ErrorContains(t, err, "another lost cell may have taken its keys")
+	require.Len(t, result.UnavailableSpans, 1)
 }

@@ -59,6 +59,8 @@ func (s *Summary) checkCompleteness() error {
 	return fmt.Errorf("backup %d is incomplete: %s", s.Number, strings.Join(reasons, "; "))
 }
 
+func (s *Summary) mayHaveGarbage() bool { return s.GarbageCount+s.PatchRecordCount > 0 }
+
 func (s *Summary) checkRestorability(allowsGaps bool) error {
 	if err := s.checkCompleteness(); err != nil && !allowsGaps {
 		return fmt.Errorf("%w; --allow-partial restores what it has", err)

@@ -1,7 +1,10 @@
 package importer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -32,7 +35,6 @@ func (l *Loader) ClearRanges(ctx context.Context, span storage.Span, run *wire.I
 
 // deleteRecords deletes the stored keys of span, which is in one keyspace.
 func (l *Loader) deleteRecords(ctx context.Context, span storage.Span, run *wire.ImportRun) error {
-	placeholder := keys.AppendValue(nil, 1, 0, nil)
 	return l.retry(ctx, &span.Start, func() (err error) {
 		for target := (*wire.ImportTarget)(nil); !span.IsEmpty(); span.Start = target.ReadEnd {
 			if target, err = l.prepareImport(ctx, &wire.PrepareImport{Key: span.Start, ReadBounds: [][]byte{span.Start, span.End}}, target); err != nil {
@@ -40,7 +42,7 @@ func (l *Loader) deleteRecords(ctx context.Context, span storage.Span, run *wire
 			}
 			load := &wire.Import{Run: run, Clears: true}
 			for key := range listRecords(target.ReadRecords) {
-				load.Records = protowire.AppendBytes(protowire.AppendBytes(load.Records, key), placeholder)
+				load.Records = appendDeletedRecord(load.Records, key)
 			}
 			if err = checkTarget(target, run); err == nil && len(load.Records) > 0 {
 				_, err = l.sendImport(target, load)
@@ -51,4 +53,33 @@ func (l *Loader) deleteRecords(ctx context.Context, span storage.Span, run *wire
 		}
 		return nil
 	})
+}
+
+func appendDeletedRecord(records, key []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendBytes(records, key), keys.AppendValue(nil, 1, 0, nil))
+}
+
+// DeleteRecords deletes the stored keys recordKeys, which it reorders. Their ranges must be closed for run.
+func (l *Loader) DeleteRecords(ctx context.Context, recordKeys [][]byte, run *wire.ImportRun) error {
+	slices.SortFunc(recordKeys, bytes.Compare)
+	for recordKeys = slices.CompactFunc(recordKeys, bytes.Equal); len(recordKeys) > 0; {
+		err := l.VisitRanges(ctx, recordKeys[0], append(bytes.Clone(recordKeys[0]), 0), func(target *wire.ImportTarget) error {
+			load, count := &wire.Import{Run: run, Clears: true}, 0
+			for ; count < len(recordKeys) && len(load.Records) < maxEntryBytes && bytes.Compare(recordKeys[count], target.SpanEnd) < 0; count++ {
+				load.Records = appendDeletedRecord(load.Records, recordKeys[count])
+			}
+			err := cmp.Or(RequireVersion6(target, "removing the garbage entries whose bytes a restored copy has"), checkTarget(target, run))
+			if err == nil {
+				_, err = l.sendImport(target, load)
+			}
+			if err == nil {
+				recordKeys = recordKeys[count:]
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,0 +1,164 @@
+package integration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zephyrline/zephyr/client"
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// assertCommandLines is runCommandLines for any goroutine.
+func (c *testCluster) assertCommandLines(commandLines ...string) error {
+	for _, commandLine := range commandLines {
+		result := c.runClientCommand(strings.Fields(commandLine)...)
+		assert.Zero(c.t, result.exitCode, "%s: %+v", commandLine, result)
+	}
+	return nil
+}
+
+// restoreSharedCopy restores the bucket "original" from directory as targetBucket, with both confirmations.
+func (c *testCluster) restoreSharedCopy(directory, targetBucket string, intercept func(*wire.Import) error) error {
+	config := c.newInterceptedConfig(nil)
+	_, err := backupclient.RestoreBucket(newContext(c.t), repository.Directory(directory), backupclient.BucketOptions{
+		RestoreOptions: backupclient.RestoreOptions{Admin: c.admin, Loader: c.connectLoader(intercept), Progress: io.Discard},
+		Bucket:         "original", TargetBucket: targetBucket, AreBytesKept: true, AllowsSharedBytes: true, Import: config.Config, Metadata: config.Metadata,
+	})
+	return err
+}
+
+// callBeforeRecordsOf returns an interceptor that calls action before the first records of keyspace.
+func callBeforeRecordsOf(keyspace *keys.Keyspace, action func() error) func(*wire.Import) error {
+	intercept := callBeforeFirstRecords(action)
+	return func(load *wire.Import) error {
+		if key, _ := protowire.ConsumeBytes(load.Records); keys.FindKeyspace(key) != keyspace {
+			return nil
+		}
+		return intercept(load)
+	}
+}
+
+// startClusterWithEnqueuedOriginal returns a cluster that has deleted original/k with deleteFlags, and the directory of an earlier backup.
+func startClusterWithEnqueuedOriginal(t *testing.T, deleteFlags string) (_ *testCluster, directory string) {
+	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	cluster.runCommandLines("put original/k --location blob", "backup --to file://"+directory, "delete original/k --enqueue-previous "+deleteFlags)
+	return cluster, directory
+}
+
+func TestCopyThatAClientTakesListsNoLocationOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterWithEnqueuedOriginal(t, "")
+	cluster.runCommandLines("put original/k --location blob")
+	require.NoError(t, cluster.restoreSharedCopy(directory, "clips", callBeforeFirstRecords(func() error { return cluster.assertCommandLines("delete clips/k") })))
+	cluster.requireKeys()
+	require.Empty(t, cluster.listGarbageLocations())
+}
+
+func TestCopyThatAClientTakesListsNoLocationOfAConcurrentCopy(t *testing.T) {
+	t.Parallel()
+	// The copy that is taken runs within the one that loads, and then the reverse.
+	cluster, directory := startClusterWithEnqueuedOriginal(t, "")
+	require.NoError(t, cluster.restoreSharedCopy(directory, "clips", callBeforeRecordsOf(keys.Objects, func() error {
+		return cluster.restoreSharedCopy(directory, "taken", callBeforeFirstRecords(func() error { return cluster.assertCommandLines("delete taken/k") }))
+	})))
+	cluster.requireKeys("k")
+	require.Empty(t, cluster.listGarbageLocations())
+
+	cluster, directory = startClusterWithEnqueuedOriginal(t, "")
+	require.NoError(t, cluster.restoreSharedCopy(directory, "taken", callBeforeRecordsOf(keys.Garbage, func() error {
+		return cmp.Or(cluster.assertCommandLines("delete taken/k"), cluster.restoreSharedCopy(directory, "clips", func(*wire.Import) error { return nil }))
+	})))
+	cluster.requireKeys("k")
+	require.Empty(t, cluster.listGarbageLocations())
+}
+
+func TestKnownBugCopyLeaksATakenKeyWhoseOriginalHasAnUnacknowledgedChange(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterWithEnqueuedOriginal(t, "--change-label replica")
+	require.NoError(t, cluster.restoreSharedCopy(directory, "clips", callBeforeFirstRecords(func() error { return cluster.assertCommandLines("delete clips/k") })))
+	cluster.requireKeys()
+	require.NoError(t, cluster.connectLoader(nil).VisitRecords(newContext(t), storage.Span{Start: keys.Garbage.GetBound([]byte(keys.UserStart)), End: keys.Garbage.GetBound([]byte(keys.UserEnd))},
+		func(_, _ []byte) error { return errors.New("the garbage queue has kept the entry") }))
+}
+
+// pausingAdmin calls action after the export of the first range, and before that of any other.
+type pausingAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	firstExport chan struct{}
+	closeOnce   sync.Once
+	action      func() error
+}
+
+func (a *pausingAdmin) ExportPart(ctx context.Context, request *connect.Request[zephyrv1.ExportPartRequest]) (*connect.Response[zephyrv1.ExportPartResponse], error) {
+	if key, _ := backup.DecodeBound(request.Msg.StartBound); string(key) != keys.UserStart {
+		select {
+		case <-a.firstExport:
+			return a.AdminServiceClient.ExportPart(ctx, request)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	response, err := a.AdminServiceClient.ExportPart(ctx, request)
+	if err == nil {
+		a.closeOnce.Do(func() {
+			err = a.action()
+			close(a.firstExport)
+		})
+	}
+	return response, err
+}
+
+// backUpBesideCopy adds a backup to directory that has original/k in the garbage queue, and its location in preview/k.
+func (c *testCluster) backUpBesideCopy(directory string) {
+	admin := &pausingAdmin{AdminServiceClient: c.admin, firstExport: make(chan struct{}), action: func() error {
+		return c.restoreSharedCopy(directory, "preview", func(*wire.Import) error { return nil })
+	}}
+	summary, err := backupclient.BackUp(newContext(c.t), backupclient.Cluster{Admin: admin, Timeout: waitTimeout}, repository.Directory(directory),
+		backupclient.Options{Location: &zephyrv1.BackupLocation{Url: "file://" + directory}, Mode: backup.Full, Progress: io.Discard})
+	require.NoError(c.t, err)
+	require.EqualValues(c.t, 2, summary.GarbageCount)
+}
+
+func TestRestoreRemovesTheGarbageThatACopyHasTakenOverDuringTheBackup(t *testing.T) {
+	t.Parallel()
+	source, directory := startClusterWithEnqueuedOriginal(t, "")
+	source.runCommandLines("split p/k", "put original/k --location newer", "delete original/k --enqueue-previous", "delete zones/k --versioning enabled")
+	source.backUpBesideCopy(directory)
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	target.runCommandLines("restore --from file://"+directory, "get preview/k", "restore --from file://"+directory)
+	require.Equal(t, []string{"newer"}, target.listGarbageLocations())
+}
+
+func TestCellRestoreEnqueuesNoLocationOfACopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
+	url := "file://" + t.TempDir()
+	c.runCommandLines("split m/k --cell 2", "put videos/a --location first", "put videos/b --location second", "backup --to "+url, "put videos/c --location third",
+		"delete videos/a --enqueue-previous", "delete videos/b --enqueue-previous", "delete videos/c --enqueue-previous", "backup --to "+url,
+		"restore --bucket videos --as clips --number 1 --confirm-bytes-kept --from "+url, "delete clips/b")
+	c.loseCell(2)
+	c.runCommandLines("restore --cell 2 --confirm-stopped --from " + url)
+	var locations []string
+	for _, entry := range listAllGarbage(t, c.dialFirstCell(), client.ListGarbageRequest{}) {
+		locations = append(locations, string(entry.Object.Location))
+	}
+	require.Equal(t, []string{"second", "third"}, locations)
+}
