@@ -257,7 +257,9 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 			IsOverloadLasting: n.load.isOverloadLasting, IsOverloadChronic: n.load.isOverloadChronic,
 			IsBulkLoading: n.isBulkLoading, IsLeaderIneligible: m.isLeaderIneligible(n.Id), IsUnreachableFromCaches: n.cacheExclusion.IsActive(),
 			UnreachableStores: n.verdict.UnreachableStoreIDs, IsInMaintenance: n.isInMaintenance && !n.IsDraining,
-			LinkedStores: m.listLinkedStores(n), IsRevocationBlocked: m.cell.revoker.isBlocked(n),
+		}
+		if m.cell != nil { // A StatusCollector has no controller.
+			summary.LinkedStores, summary.IsRevocationBlocked = m.listLinkedStores(n), m.cell.revoker.isBlocked(n)
 		}
 		summary.Holders = slices.DeleteFunc(slices.Clone(n.holderIDs), func(id uint32) bool { return m.find(id) == nil })
 		summary.SilentHolders, summary.RetiredHolderCount = n.silentHolderIDs, len(n.holderIDs)-len(summary.Holders)
