@@ -79,7 +79,7 @@ func measureEcho(b *testing.B, rate int, pacing, batchDelay time.Duration) {
 		})
 		generators[index] = g
 	}
-	runGenerators := func(requestCount int) (latencies []time.Duration) {
+	runGenerators := func(requestCount int) (latencies []time.Duration, failureCount int) {
 		var pending sync.WaitGroup
 		for _, g := range generators {
 			pending.Add(1)
@@ -87,19 +87,20 @@ func measureEcho(b *testing.B, rate int, pacing, batchDelay time.Duration) {
 		}
 		pending.Wait()
 		for _, g := range generators {
-			require.Zero(b, g.failureCount)
-			latencies = append(latencies, g.latencies...)
+			latencies, failureCount = append(latencies, g.latencies...), failureCount+g.failureCount
 		}
-		return latencies
+		require.Less(b, failureCount, len(latencies), "every get has failed")
+		return latencies, failureCount
 	}
 	runGenerators(rate / 2) // Opens the connections.
 
 	serverStart, clientStart := readServerCPU(), readProcessCPU()
 	b.ResetTimer()
-	latencies := runGenerators(b.N)
+	latencies, failureCount := runGenerators(b.N)
 	b.StopTimer()
 	b.ReportMetric(float64(readServerCPU()-serverStart)/1e3/float64(b.N), "server-µs/op")
 	b.ReportMetric(float64(readProcessCPU()-clientStart)/1e3/float64(b.N), "client-µs/op")
+	b.ReportMetric(100*float64(failureCount)/float64(len(latencies)), "failed-%") // The rate may exceed the machine's capacity.
 	slices.Sort(latencies)
 	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
@@ -115,7 +116,7 @@ type echoGenerator struct {
 }
 
 func (g *echoGenerator) start(requestCount int, done func()) {
-	g.latencies = make([]time.Duration, 0, requestCount)
+	g.latencies, g.failureCount = make([]time.Duration, 0, requestCount), 0
 	nextDue, sentCount := g.loop.Now(), 0
 	var sendDueRequests func()
 	sendDueRequests = func() {

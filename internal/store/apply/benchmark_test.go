@@ -152,18 +152,21 @@ func BenchmarkEngine(b *testing.B) {
 	b.ReportMetric(float64(size)/float64(*benchmarkKeyCount+roundCount*writeCount/4), "bytes/key")
 }
 
-// BenchmarkScanTombstones measures one page that finds only deleted keys, before any compaction.
+// BenchmarkScanTombstones measures the first listing of a bucket whose flushed keys have been deleted, before any compaction.
+// A later one would know the deleted keys, so each iteration has a store of its own.
 func BenchmarkScanTombstones(b *testing.B) {
-	const keyCount = 1_000_000
-	s := openStore(b, storage.Options{Directory: b.TempDir(), IsDeterministic: true})
-	defer func() { require.NoError(b, s.Close()) }()
-	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
-	s.writeSequence(keyCount, false)
-	s.writeSequence(keyCount, true)
+	const pageCount = 32
 	for b.Loop() {
-		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil, nil)
-		require.NoError(b, err)
-		require.NotEmpty(b, page.ResumeKey)
+		s := openStore(b, storage.Options{Directory: b.TempDir(), MemoryBytes: 1 << 30})
+		s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+		s.writeSequence(pageCount*maxPageSteps, false)
+		require.NoError(b, s.Flush())
+		s.writeSequence(pageCount*maxPageSteps, true)
+		b.ReportMetric(measureCPU(b, pageCount, func() {
+			pages, _ := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
+			require.GreaterOrEqual(b, len(pages), pageCount)
+		}), "µs/page")
+		require.NoError(b, s.Close())
 	}
 }
 
