@@ -178,6 +178,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
 - [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
 - [An abandoned import keeps its span open, which loses no data](bugs/abandoned-import.md)
+- [An abandoned upload made a cache refuse all large batches](bugs/abandoned-upload-blocks-batches.md)
 - [A majority did not serve because one of its voters was absent](bugs/absent-voter.md)
 - [AckGarbage shed itself, and hid partial effects](bugs/ack-garbage-sheds-itself.md)
 - [Acknowledged changes withheld garbage](bugs/acknowledged-changes-withhold-garbage.md)
@@ -417,6 +418,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bugs/overlapping-backups.md)
 - [Observations on stores and overload](bugs/overload-observations.md)
 - [One invalid import call kept every store from flushing](bugs/oversized-imported-key.md)
+- [A list flood of many accounts fetched pages and then refused them](bugs/pages-fetched-and-refused.md)
 - [A partial backup with older spans passed as complete](bugs/partial-backup-hides-older-spans.md)
 - [A partial backup skipped a range that still served reads](bugs/partial-backup-skips-range-without-witnesses.md)
 - [A partial backup skipped healthy ranges when its endpoint stopped](bugs/partial-backup-skips-ranges-of-failed-endpoint.md)
@@ -577,5 +579,6 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A move was abandoned because its range's writes waited](bugs/waiting-writes-abandon-move.md)
 - [Witnesses never spread over the zones again](bugs/witnesses-stay-in-one-zone.md)
 - [A write was proposed just after the end of its retry window](bugs/write-after-end-of-window.md)
+- [A write flood of many accounts failed quiet ones, and lost its goodput](bugs/write-flood-of-many-accounts.md)
 - [Three faults of a cache's limit on writes](bugs/write-limit-side-effects.md)
 - [A flood of writes left the stores working on abandoned ones](bugs/write-overload.md)

@@ -6,6 +6,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
@@ -22,6 +24,9 @@ const (
 	// maxBackgroundCost bounds the background work that a loop runs, and so what a foreground request can find ahead
 	// of it in the sockets and the stores.
 	maxBackgroundCost = 256
+	// Requests that wait for the memory of their reply take whatever becomes free. So each must leave the headroom of a large
+	// one to gets and plain writes. Their backlog must leave more, or it would take the memory of its own replies.
+	acceptanceHeadroomBytes = budget.LargeRequestBytes + 2*keys.MaxObjectBytes
 	// pageSampleCount is the inverse weight of a page in admitter.meanPageBytes.
 	pageSampleCount = 16
 )
@@ -50,6 +55,8 @@ type admitter struct {
 	runningCost, backgroundCost, maxRunningCost int
 	// stalled bounds the cost of the stalled operations.
 	stalled *admission.FairBudget
+	// Until silenceWatchedUntil, which each poll of a late range postpones, answers end the silence of their range.
+	silenceWatchedUntil time.Duration
 	// freeCost is what the iteration at iterationAt may still start, times two.
 	iterationAt time.Duration
 	freeCost    int
@@ -184,7 +191,8 @@ func (a *admitter) serveQueue() {
 // tryReserveReply replaces the reservation of the queued o by one that includes its reply.
 func (o *operation) tryReserveReply() bool {
 	running := admission.Reservation{Holder: admission.Holder{Account: o.account, Class: o.class, CanWait: true}}
-	if !o.worker.memory.TryReserve(o.client, &running, o.memory.GetBytes()+int(o.replyBytes)) {
+	byteCount := o.memory.GetBytes() + int(o.replyBytes)
+	if !o.worker.tryReserveWithHeadroom(o.client, &running, byteCount, max(0, budget.LargeRequestBytes-byteCount)) {
 		return false
 	}
 	o.worker.memory.ReleaseReservation(o.client, o.memory)

@@ -12,6 +12,8 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -194,4 +196,89 @@ func TestLaterRequestsOfItsAccountFailNoBatchOnSlowStores(t *testing.T) {
 			require.Zero(t, countFailures(test.laterCount))
 		})
 	}
+}
+
+func TestWriteFloodOfManyAccountsLeavesMemoryToGets(t *testing.T) {
+	const accountCount, floodPerMillisecond, durationMilliseconds = 300, 8, 2000
+	h := newHarness(t, Config{})
+	for _, store := range h.stores {
+		store.serviceTime = time.Millisecond
+	}
+	h.splitAt("m", 1)
+	h.warmKey("a")
+	conn := &leasedConn{lease: budget.New(budget.Config{CapacityBytes: 16 << 20}).NewPeerLease()}
+	var floodIDs, quietIDs []uint64
+	for step := range durationMilliseconds {
+		for range floodPerMillisecond {
+			account := fmt.Sprint(h.world.Rand().IntN(accountCount))
+			floodIDs = append(floodIDs, h.sendOn(conn, newPut(&zephyrv1.PutRequest{Account: account, Key: "z", ReturnPrevious: true})))
+		}
+		if step%10 == 0 {
+			quietIDs = append(quietIDs, h.sendOn(conn, memoryRequests["get"](fmt.Sprint("quiet", step), "a")))
+		}
+		h.world.RunFor(time.Millisecond)
+	}
+	require.NotEmpty(t, h.collectErrors(conn, floodIDs...))
+	require.Zero(t, len(h.collectErrors(conn, quietIDs...)))
+}
+
+// fullConn has the memory for every request, but none for a stall.
+type fullConn struct{ leasedConn }
+
+func (*fullConn) TryReserveUncontended(byteCount int) (freeBytes int, isReserved bool) {
+	return -1 << 30, byteCount > 0
+}
+
+func TestRangeThatAnswersIsNotSilentAlthoughNoWriteCanStall(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	release := h.holdMessages(func(message *wire.Message) bool {
+		return slices.ContainsFunc(message.GetWriteRequest().GetWrites(), func(w *wire.Write) bool { return strings.HasSuffix(string(w.Key), "slow") })
+	})
+	conn, w, request := &fullConn{}, h.cache.workers[0], newPut(&zephyrv1.PutRequest{Key: "slow"})
+	request.CallId = 1
+	w.loop.Post(func() { w.HandleMessage(conn, request) })
+	for end := h.world.Now() + stallAge + 2*minSilence; h.world.Now() < end; {
+		h.world.RunFor(minSilence / 10)
+		h.requireSuccess(h.startPut("a"))
+	}
+	release()
+	require.Empty(t, h.collectErrors(&conn.leasedConn, request.CallId))
+}
+
+func TestRangeThatAnswersWithLongGapsIsNotSilent(t *testing.T) {
+	const gap, gapCount, writesPerGap = 2 * stallAge, 4, 10
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	conn, w := &fullConn{}, h.cache.workers[0]
+	var callIDs []uint64
+	for range gapCount {
+		release := h.holdMessages(func(message *wire.Message) bool { return message.GetWriteResponse() != nil })
+		for range writesPerGap {
+			request := newPut(&zephyrv1.PutRequest{Key: "a"})
+			request.CallId = uint64(len(callIDs) + 1)
+			callIDs = append(callIDs, request.CallId)
+			w.loop.Post(func() { w.HandleMessage(conn, request) })
+			h.world.RunFor(gap / writesPerGap)
+		}
+		release()
+		h.world.RunFor(minSilence / 10)
+	}
+	require.Empty(t, h.collectErrors(&conn.leasedConn, callIDs[writesPerGap:]...))
+}
+
+func TestPagesBeyondTheCostOfStalledWorkReturnTheirMemory(t *testing.T) {
+	h := newHarness(t, Config{})
+	unavailable := h.splitAt("m", 1)
+	h.warmKey("a")
+	h.world.SetFilter(func(packet *simloop.Packet) bool {
+		return packet.Message.GetReadRequest().GetRangeId() != unavailable.RangeId
+	})
+	h.cache.workers[0].admitter.stalled = admission.NewFairBudget(0)
+	clients := budget.New(budget.Config{CapacityBytes: 16 << 20})
+	conn := &leasedConn{lease: clients.NewPeerLease()}
+	h.sendOn(conn, memoryRequests["list"]("tenant", "z"))
+	h.world.RunFor(2 * stallAge)
+	require.Empty(t, conn.sent)
+	require.Less(t, clients.GetUsage().UsedBytes, keys.MaxObjectBytes)
 }

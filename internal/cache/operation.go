@@ -221,7 +221,7 @@ func (o *operation) finish(reply *wire.Message) {
 	if now-o.arrivedAt >= stallAge && o.target != nil && reply.GetError() == nil {
 		o.target.lateAnswer = lateAnswer{o.arrivedAt, now}
 	}
-	if !w.admitter.stalled.IsEmpty() {
+	if now < w.admitter.silenceWatchedUntil {
 		o.endSilence(reply.GetError().GetCode())
 	}
 	w.sendReply(o.request, reply, w.load.getReplyDelay(w.loop, &o.request))

@@ -40,6 +40,8 @@ type rangeState struct {
 	lateAnswer    lateAnswer
 	// silentSince has, by method.Kind, when an operation was first late after the last answer, or 0.
 	silentSince [method.KindWrite + 1]time.Duration
+	// slowUntil is when the range no longer counts as one that answers with long gaps.
+	slowUntil time.Duration
 	// mismatchCount counts the errors since the last success that showed route to be wrong.
 	mismatchCount int
 	isUsed        bool // since the last sweep

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -136,7 +137,11 @@ func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
 	if failure != nil {
 		f.worker.router.recordFailure(batch.target, batch.store, failure)
 	} else {
-		batch.target.mismatchCount = 0
+		kind := method.KindLookup
+		if response.Page != nil {
+			kind = method.KindPage
+		}
+		batch.target.recordAnswer(kind, f.worker.loop)
 		batch.target.recordPosition(position)
 	}
 	for i, pending := range batch.fetches {

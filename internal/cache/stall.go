@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
@@ -37,7 +38,25 @@ func (o *operation) checkSilence(now time.Duration, isLate bool) bool {
 	if isLate {
 		*since = cmp.Or(*since, now)
 	}
-	return *since != 0 && now-*since >= minSilence
+	if *since == 0 {
+		return false
+	}
+	o.worker.admitter.silenceWatchedUntil = now + maxAge
+	if now < o.target.slowUntil {
+		return now-*since >= maxAge
+	}
+	return now-*since >= minSilence
+}
+
+// recordAnswer records a response of a replica, also to an attempt that has been abandoned. A throttled store answers in large
+// batches with long gaps. If each gap shed the writes that it has, it would spend its capacity on writes without a caller.
+func (s *rangeState) recordAnswer(kind method.Kind, loop event.Loop) {
+	s.mismatchCount = 0
+	if since := s.silentSince[kind]; since != 0 {
+		if s.silentSince[kind] = 0; loop.Now()-since >= minSilence/2 {
+			s.slowUntil = loop.Now() + 2*maxAge
+		}
+	}
 }
 
 // endSilence records that o ends with code.
@@ -58,14 +77,12 @@ func (o *operation) getDestination() uint32 {
 // tryStall moves the running o to stageStalled, if its destination has a share for its cost and its memory. It returns false
 // if o keeps running, and other operations may lack what it holds.
 func (a *admitter) tryStall(o *operation) bool {
-	destination := o.getDestination()
-	holding := admission.Holding{Holder: admission.Holder{Account: o.account, Destination: destination, Class: o.class, IsStalled: true}, Cost: o.cost}
-	if !a.stalled.TryAcquire(holding) {
-		return 2*a.runningCost < a.maxRunningCost
-	}
-	if !o.tryStallMemory(destination) {
-		a.stalled.Release(holding)
+	// The memory goes first, because a page holds much of it even while its cost may keep running.
+	if !o.memory.IsStalled && !o.tryStallMemory(o.getDestination()) {
 		return false
+	}
+	if !a.stalled.TryAcquire(admission.Holding{Holder: o.memory.Holder, Cost: o.cost}) {
+		return 2*a.runningCost < a.maxRunningCost
 	}
 	a.release(o)
 	o.stage = stageStalled

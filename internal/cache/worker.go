@@ -112,12 +112,22 @@ func (w *worker) acceptRequest(r *request, account uint32, dataBytes, replyBytes
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
-	case !w.memory.TryReserve(r.client, &r.memory, operationBytes+dataBytes):
-		w.sendReply(*r, w.refuse(shedByMemory), 0)
-	default:
+	case replyBytes == 0 && w.memory.TryReserve(r.client, &r.memory, operationBytes+dataBytes),
+		replyBytes > 0 && w.tryReserveWithHeadroom(r.client, &r.memory, operationBytes+dataBytes, acceptanceHeadroomBytes):
 		return true
+	default:
+		w.sendReply(*r, w.refuse(shedByMemory), 0)
 	}
 	return false
+}
+
+// tryReserveWithHeadroom reserves byteCount only if headroomBytes more would fit.
+func (w *worker) tryReserveWithHeadroom(client replier, reservation *admission.Reservation, byteCount, headroomBytes int) bool {
+	if !w.memory.TryReserve(client, reservation, byteCount+headroomBytes) {
+		return false
+	}
+	w.memory.ReleaseReservation(client, reservation.Split(headroomBytes))
+	return true
 }
 
 func (w *worker) getClusterID() uint64 { return w.loop.GetIdentity().ClusterID }

@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/method"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -164,7 +165,7 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 	if failure != nil {
 		w.router.recordFailure(batch.target, batch.store, failure)
 	} else {
-		batch.target.mismatchCount = 0
+		batch.target.recordAnswer(method.KindWrite, w.loop)
 	}
 	grant := admission.ReadGrant(reply)
 	tag := routing.Tag{RangeID: batch.request.RangeId, WitnessEpoch: response.GetWitnessEpoch()}

@@ -11,3 +11,5 @@
 **A first fix was incomplete.** It passed once, and later failed 163 gets and puts of 12,000 calls. A page for a range without a majority fails after 100 ms, so it was never late, and the client's retries kept the account's share full of young pages. The account's gets then had no share. Such a page now stalls at its first poll, and work that waits for its memory has another share than work that would be refused.
 
 **Tests.** `TestRequestsForAnUnavailableRangeFailNoneForAHealthyOne`, for each kind of request, with one account and with many, and `TestWaitingPagesLeaveMemoryToTheGetsAndPutsOfTheirAccount`.
+
+**A second gap.** Another independent model-run test sent 2,000 calls per second of one account to a range without a majority, and 5 to 9% of that account's listings of a healthy range failed. The stalled work had used up its share of *cost*. Further pages then kept running, as they may while the loop has room, and kept their 0.5 MiB too. An operation now moves its memory first. The healthy listings then took at most 30 ms. Two wrong guesses changed little: that the waits for the unavailable range reduced the account's credit, and that its pages held their memory until the first poll. `TestPagesBeyondTheCostOfStalledWorkReturnTheirMemory` shows it.

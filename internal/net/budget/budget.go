@@ -41,6 +41,10 @@ type Budget struct {
 	// origin is the zero point of the leases' times. It is in the past, so that they are positive.
 	origin             time.Time
 	isReclaimScheduled atomic.Bool
+	// hasRefused is set from a call of Lease.ReportShortage until the next reclaimMemory.
+	hasRefused atomic.Bool
+	// movedBytes is the sum of the oversized requests.
+	movedBytes atomic.Int64
 	// usedBytes is the sum of the leases' fixed bytes, buffers and whole request units.
 	usedBytes                   atomic.Int64
 	refusalCount, evictionCount atomic.Int64
@@ -133,6 +137,13 @@ func (b *Budget) getLowBytes() int { return b.config.CapacityBytes / 4 }
 
 func (b *Budget) isLow() bool { return b.getFreeBytes() < b.getLowBytes() }
 
+func (b *Budget) isHalfFull() bool { return 2*b.getFreeBytes() < b.config.CapacityBytes }
+
+// hasShortage reports whether a half-full budget has refused a request, or has an oversized one, which leaves no memory to the next.
+func (b *Budget) hasShortage() bool {
+	return b.hasRefused.Load() || b.movedBytes.Load() > 0 && b.isHalfFull()
+}
+
 func (b *Budget) addBytes(byteCount int) {
 	if b.usedBytes.Add(int64(byteCount)); byteCount > 0 {
 		b.scheduleReclaim()
@@ -140,7 +151,7 @@ func (b *Budget) addBytes(byteCount int) {
 }
 
 func (b *Budget) scheduleReclaim() {
-	if b.isLow() && !b.isReclaimScheduled.Load() && !b.isReclaimScheduled.Swap(true) {
+	if (b.isLow() || b.hasShortage()) && !b.isReclaimScheduled.Load() && !b.isReclaimScheduled.Swap(true) {
 		time.AfterFunc(reclaimInterval, func() {
 			b.reclaimMemory()
 			b.isReclaimScheduled.Store(false)
@@ -150,7 +161,7 @@ func (b *Budget) scheduleReclaim() {
 }
 
 // reclaimMemory evicts connections that have been blocked for StallTimeout, until the budget is no
-// longer low. It evicts others only if the capacity is exceeded, or if buffers leave no space for
+// longer low, and in a shortage until they hold at most an eighth of it. It evicts others only if the capacity is exceeded, or if buffers leave no space for
 // requests. Blocked connections go first, and among equals the largest.
 func (b *Budget) reclaimMemory() {
 	b.mutex.Lock()
@@ -163,15 +174,17 @@ func (b *Budget) reclaimMemory() {
 	const stalledRank, blockedRank, otherRank = 0, 1, 2
 	var candidates []candidate
 	now, freeBytes, connectionBytes := time.Since(b.origin), b.getFreeBytes(), b.fixedBytes
+	hasShortage, stalledBytes := b.hasShortage(), 0
+	b.hasRefused.Store(false)
 	for l := range b.leases {
-		c := candidate{l, otherRank, l.getHeldBytes(), int(l.bufferBytes.Load())}
+		c := candidate{l, otherRank, l.getHeldBytes() + int(l.movedBytes.Load()), int(l.bufferBytes.Load())}
 		if l.isEvicted {
 			freeBytes += l.fixedBytes + c.heldBytes
 			continue
 		}
 		if blockedAt := time.Duration(l.blockedAt.Load()); blockedAt != 0 {
 			if c.rank = blockedRank; now-blockedAt >= b.config.StallTimeout {
-				c.rank = stalledRank
+				c.rank, stalledBytes = stalledRank, stalledBytes+c.heldBytes
 			}
 		}
 		candidates, connectionBytes = append(candidates, c), connectionBytes+c.bufferBytes
@@ -183,8 +196,9 @@ func (b *Budget) reclaimMemory() {
 	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Or(x.rank-y.rank, y.heldBytes-x.heldBytes) })
 	for _, c := range candidates {
-		if isOverLimit() || c.rank == stalledRank && freeBytes < b.getLowBytes() {
+		if isOverLimit() || c.rank == stalledRank && (freeBytes < b.getLowBytes() || hasShortage && stalledBytes > slackBytes) {
 			b.evict(c.lease)
+			stalledBytes -= c.heldBytes
 			freeBytes += c.lease.fixedBytes + c.heldBytes
 			connectionBytes -= c.lease.fixedBytes + c.bufferBytes
 		}

@@ -136,6 +136,35 @@ func TestStalledConnectionsAreEvictedOnlyWhileTheBudgetIsLow(t *testing.T) {
 	})
 }
 
+func TestStalledOversizedRequestIsEvictedFromAHalfFullBudget(t *testing.T) {
+	runWithBudget(t, Config{MaxConnectionCount: 100}, func(f *fixture) {
+		uploader := f.open("uploader", 0)
+		upload := uploader.MoveRequest(0)
+		require.True(t, upload.TryReserveOversized(7<<20))
+		uploader.SetBlockedSince(time.Now())
+		f.requireEvictionsAfter(time.Minute)
+
+		require.True(t, upload.TryReserveOversized(3<<20))
+		uploader.SetBlockedSince(time.Now())
+		f.requireEvictionsAfter(time.Second / 2)
+		f.requireEvictionsAfter(time.Second, "uploader")
+		upload.Release(10 << 20)
+	})
+}
+
+func TestRefusalEvictsStalledConnectionsUntilTheyHoldAnEighth(t *testing.T) {
+	runWithBudget(t, Config{MaxConnectionCount: 100}, func(f *fixture) {
+		for name, byteCount := range map[string]int{"small": 1 << 20, "medium": 3 << 20, "large": 5 << 20} {
+			lease := f.open(name, 0)
+			lease.Reserve(byteCount)
+			lease.SetBlockedSince(time.Now())
+		}
+		f.requireEvictionsAfter(time.Minute)
+		require.False(t, f.open("refused", 0).TryReserve(2<<20))
+		f.requireEvictionsAfter(time.Second, "large", "medium")
+	})
+}
+
 func TestOverdrawnBudgetDoesNotWaitForAStall(t *testing.T) {
 	runWithBudget(t, Config{MaxConnectionCount: 100}, func(f *fixture) {
 		f.open("busy", 0).Reserve(12 << 20)

@@ -14,10 +14,10 @@ const (
 	// times its own size. As the budget fills, the largest holders and the largest requests are
 	// therefore refused first, and one connection gets at most a third.
 	heldFactor, requestFactor = 2, 4
-	// A request of at least largeRequestBytes needs headroomFactor times its size instead, but only 1/headroomDivisor
+	// A request of at least LargeRequestBytes needs headroomFactor times its size instead, but only 1/headroomDivisor
 	// of the capacity beyond smallBudgetBytes. Pages wait for their memory, so a backlog of them would take all of it, and gets
 	// would be refused. Smaller requests are exempt, because each HTTP request starts with the same reservation.
-	largeRequestBytes                                 = 128 << 10
+	LargeRequestBytes                                 = 128 << 10
 	headroomFactor, headroomDivisor, smallBudgetBytes = 128, 5, 16 << 20
 	// Once only the headroom of a page is free, the accounts that hold little still divide 1/lightHolderDivisor of it.
 	lightHolderDivisor = 16
@@ -35,7 +35,10 @@ type Lease struct {
 	// These are guarded by budget.mutex. hasFirstRecord is set by Accept.
 	isEvicted, hasFirstRecord bool
 
-	requestBytes, bufferBytes atomic.Int64
+	// origin is set for a result of MoveRequest, whose requestBytes also count in the movedBytes of origin.
+	origin *Lease
+
+	requestBytes, bufferBytes, movedBytes atomic.Int64
 	// These are durations since budget.origin. blockedAt is 0 unless the connection is blocked.
 	activeAt, blockedAt atomic.Int64
 }
@@ -48,6 +51,7 @@ func (l *Lease) TryReserve(byteCount int) bool {
 	}
 	if !l.isAlreadyReserved(byteCount) && heldFactor*l.getHeldBytes()+l.budget.getHeadroomBytes(byteCount) > l.budget.getFreeBytes() {
 		l.budget.refusalCount.Add(1)
+		l.ReportShortage()
 		return false
 	}
 	l.Reserve(byteCount)
@@ -76,7 +80,7 @@ func (l *Lease) IsOversized(byteCount int) bool {
 
 // MoveRequest moves reservedBytes to a new lease, so that an oversized request takes nothing of the connection's share.
 func (l *Lease) MoveRequest(reservedBytes int) *Lease {
-	moved := &Lease{budget: l.budget}
+	moved := &Lease{budget: l.budget, origin: l}
 	moved.Reserve(reservedBytes)
 	l.Release(reservedBytes)
 	return moved
@@ -86,6 +90,7 @@ func (l *Lease) MoveRequest(reservedBytes int) *Lease {
 func (l *Lease) TryReserveOversized(byteCount int) bool {
 	if byteCount > l.budget.getFreeBytes()-l.budget.getLowBytes() {
 		l.budget.refusalCount.Add(1)
+		l.ReportShortage()
 		return false
 	}
 	l.Reserve(byteCount)
@@ -106,7 +111,7 @@ func (l *Lease) isAlreadyReserved(byteCount int) bool {
 
 // getHeadroomBytes returns the free memory that a reservation of byteCount needs for its size.
 func (b *Budget) getHeadroomBytes(byteCount int) int {
-	if byteCount < largeRequestBytes {
+	if byteCount < LargeRequestBytes {
 		return requestFactor * byteCount
 	}
 	return max(requestFactor*byteCount, min(headroomFactor*byteCount, (b.config.CapacityBytes-smallBudgetBytes)/headroomDivisor))
@@ -117,9 +122,21 @@ func (l *Lease) Reserve(byteCount int) {
 	if l == nil {
 		return
 	}
+	if l.origin != nil {
+		l.origin.movedBytes.Add(int64(byteCount))
+		l.budget.movedBytes.Add(int64(byteCount))
+	}
 	after := int(l.requestBytes.Add(int64(byteCount)))
 	if unitCount := after/requestUnitBytes - (after-byteCount)/requestUnitBytes; unitCount != 0 {
 		l.budget.addBytes(unitCount * requestUnitBytes)
+	}
+}
+
+// ReportShortage records that a request has found no memory, which stalled connections may be holding.
+func (l *Lease) ReportShortage() {
+	if l != nil && l.budget.isHalfFull() {
+		l.budget.hasRefused.Store(true)
+		l.budget.scheduleReclaim()
 	}
 }
 
@@ -183,7 +200,7 @@ func (l *Lease) getHeldBytes() int { return int(l.requestBytes.Load() + l.buffer
 
 // getStallStart returns since when the connection has been blocked or idle, or 0 if it is neither.
 func (l *Lease) getStallStart() time.Duration {
-	if blockedAt := l.blockedAt.Load(); blockedAt != 0 || l.isProtected || l.requestBytes.Load() > 0 {
+	if blockedAt := l.blockedAt.Load(); blockedAt != 0 || l.isProtected || l.requestBytes.Load()+l.movedBytes.Load() > 0 {
 		return time.Duration(blockedAt)
 	}
 	return time.Duration(l.activeAt.Load())

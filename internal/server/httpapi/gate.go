@@ -72,6 +72,8 @@ type ticket struct {
 	// memory is held from the start to the end. These two are guarded by the gate's mutex.
 	memory     admission.Holding
 	hasStarted bool
+	// hasReleasedReply is set by tryStall, before the backend's reply.
+	hasReleasedReply bool
 	// periodCount is that of the gate's runQueue at the start.
 	periodCount uint32
 	// These are reserved in lease from the start, so that a call without memory waits in the queue instead of being refused.

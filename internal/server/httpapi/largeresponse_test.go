@@ -167,3 +167,23 @@ func TestBatchesThatWaitWithLargeResultsLeaveMemoryToOtherAccounts(t *testing.T)
 		require.Equal(t, batchCount, waiting.counts["unavailable"]+waiting.counts["deadline_exceeded"])
 	})
 }
+
+func TestListsOfManyAccountsReturnEveryPageThatTheyFetch(t *testing.T) {
+	const listCount = 40
+	runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
+		var fetchCount atomic.Int32
+		answer := newLargeObjectBackend("v")
+		s.backend.backendFunc = func(request *wire.Message) *wire.Message {
+			fetchCount.Add(1)
+			return answer(request)
+		}
+		s.sharedLease = s.clients.NewPeerLease()
+		var outcomes outcomeCounts
+		for index := range listCount {
+			s.startCall(listPath, fmt.Sprintf(`{"bucket":"slow","account":"%d"}`, index), &outcomes)
+		}
+		s.calls.Wait()
+		require.Positive(t, outcomes.counts["ok"])
+		require.EqualValues(t, fetchCount.Load(), outcomes.counts["ok"])
+	})
+}

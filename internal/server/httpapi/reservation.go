@@ -42,7 +42,7 @@ func (r *reservation) refuseForMemory() *connect.Error {
 }
 
 func (r *reservation) countMemoryRefusal() {
-	if r.conn != nil {
+	if r.lease.ReportShortage(); r.conn != nil {
 		r.conn.gate.refusals.reportMemoryRefusal()
 	}
 }
@@ -117,6 +117,8 @@ type reservation struct {
 	sharesConnection bool
 	// spareBytes is the part of byteCount that the gate has reserved, and that the request has not asked for yet.
 	spareBytes int
+	// isReplyAdmitted is set once those bytes have included the reply's. Its further copies are then never refused.
+	isReplyAdmitted bool
 	largeRequest
 	largeResponse
 }
@@ -205,6 +207,18 @@ func (r *reservation) reserve(byteCount int) error {
 	return nil
 }
 
+// reserveCopies is reserve for the copies of a reply that has been fetched.
+func (r *reservation) reserveCopies(byteCount int) error {
+	if r == nil || !r.isReplyAdmitted {
+		return r.reserve(byteCount)
+	}
+	coveredBytes := min(byteCount, r.spareBytes)
+	if r.spareBytes -= coveredBytes; coveredBytes < byteCount {
+		r.grow(byteCount - coveredBytes)
+	}
+	return nil
+}
+
 func (r *reservation) getBytes() int {
 	if r == nil {
 		return 0
@@ -222,7 +236,7 @@ func (r *reservation) grow(byteCount int) {
 func (r *reservation) shrink(byteCount int) { r.grow(-byteCount) }
 
 func (r *reservation) resize(byteCount int) {
-	r.spareBytes = 0
+	r.spareBytes, r.isReplyAdmitted = 0, false
 	r.grow(byteCount - int(r.byteCount.Load()))
 }
 

@@ -147,7 +147,7 @@ func (s service) List(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
-	if err := s.getCall(ctx).reservation.reserve(replyCopyCount * max(0, len(decoded)-len(items))); err != nil {
+	if err := s.getCall(ctx).reservation.reserveCopies(replyCopyCount * max(0, len(decoded)-len(items))); err != nil {
 		return nil, err
 	}
 	return connect.NewResponse(setEncodedFields(&zephyrv1.ListResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}, decoded)), nil
@@ -173,13 +173,14 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 	} else if failure := reply.GetError(); failure != nil {
 		return nil, convertError(failure)
 	}
-	// Only a read may still be refused.
+	// Only a read that has stalled may still be refused. The gate bounds the others.
 	if reservation.shrink(replyBytes); ticket != nil {
+		reservation.isReplyAdmitted = !ticket.hasReleasedReply
 		reservation.takeSpareBytes(&ticket.reservedReplyBytes)
 	}
 	if heldBytes := replyCopyCount * reply.SizeVT(); m.Kind == method.KindWrite {
 		reservation.grow(heldBytes)
-	} else if err := reservation.reserve(heldBytes); err != nil {
+	} else if err := reservation.reserveCopies(heldBytes); err != nil {
 		return nil, err
 	}
 	return reply, nil

@@ -17,6 +17,7 @@ func (t *ticket) tryStall(destination uint32) bool {
 	if t.state.Load() == ticketEnded {
 		return false
 	}
+	t.hasReleasedReply = true
 	if replyBytes := int(t.reservedReplyBytes.Swap(0)); replyBytes > 0 {
 		t.lease.Release(replyBytes)
 		released := admission.Holding{Holder: t.memory.Holder, Cost: min(replyBytes, t.memory.Cost)}

@@ -1,0 +1,13 @@
+# An abandoned upload made a cache refuse all large batches
+
+**Found by** an independent model-run test of the clients' limits.
+
+**How it showed.** A caller stopped after 3.7 MB of a batch and kept its connection. A cache of 128 MiB refused every batch of 1,000 operations until the read timeout.
+
+**Cause.** An oversized request may fill the budget up to the mark at which stalled connections are closed, but never beyond. Its memory also counted for no connection.
+
+**Fix.** It counts for its connection. A budget that is half full, and has an oversized request or has refused one of any size, closes stalled connections until they hold an eighth.
+
+**Cost.** A batch that takes half of the budget loses its connection if its upload pauses for 1 s. So can a slow reader of a large response while other requests are refused.
+
+**Tests.** `TestStalledOversizedRequestIsEvictedFromAHalfFullBudget` and `TestRefusalEvictsStalledConnectionsUntilTheyHoldAnEighth`.
