@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/writeop"
 )
 
@@ -113,7 +115,7 @@ func TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation(t *testing
 			s.drawPageLimits(random)
 			require.Equal(t, expected, s.listGarbage(), "seed %d", seed)
 			s.pageLimits.maxOwnerBytes = random.IntN(300)
-			require.Subset(t, expected, s.listGarbage(), "seed %d", seed)
+			require.Equal(t, expected, s.listGarbage(), "seed %d", seed)
 		}
 	}
 }
@@ -206,14 +208,76 @@ func TestGarbageListingWithholdsALocationOfALargeKey(t *testing.T) {
 	require.Regexp(t, `^k@\d+=freed later@\d+=old$`, strings.Join(newStoreWithLargeKey(t).listGarbage(), " "))
 }
 
-func TestKnownBugGarbageOfAKeyBeyondTheReadLimitWaitsUntilItShrinks(t *testing.T) {
+func TestGarbageListingChecksAKeyBeyondTheReadLimitInSeveralPages(t *testing.T) {
 	s := newStoreWithLargeKey(t)
-	s.pageLimits.maxOwnerBytes = maxPageReadBytes
-	require.Regexp(t, `^later@\d+=old$`, strings.Join(s.listGarbage(), " "))
-	for _, name := range []string{"part/0", "part/1"} {
-		s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: name, Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_DELETE}))
+	s.pageLimits.maxOwnerBytes = maxPageReadBytes / 8
+	entries, pageCount := s.listGarbagePages()
+	require.Regexp(t, `^k@\d+=freed later@\d+=old$`, strings.Join(entries, " "))
+	require.InDelta(t, 10, pageCount, 2)
+
+	s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: "saved", Action: zephyrv1.AttachmentAction_ATTACHMENT_ACTION_DELETE}))
+	require.Regexp(t, `^k@\d+=shared k@\d+=freed later@\d+=old$`, strings.Join(s.listGarbage(), " "))
+	s.locationChecks.expire(0)
+	s.locationChecks.expire(checkLifetime)
+	require.Empty(t, s.locationChecks.checks)
+}
+
+// Between two pages, writes pass the enqueued locations among the attachments, and the engine flushes or compacts.
+func TestGarbageListingOfALargeKeyNeverHasALocationThatMovesBetweenItsPages(t *testing.T) {
+	const attachmentCount, sharedCount = 40, 3
+	freedCount := 0
+	for seed := range uint64(30) {
+		s, random := newVersionedStore(t), rand.New(rand.NewPCG(seed, 0))
+		attach := func(index int, location []byte) *zephyrv1.AttachmentWrite {
+			return &zephyrv1.AttachmentWrite{Name: fmt.Sprintf("%02d", index), Action: putAction, Location: location, Value: make([]byte, 100)}
+		}
+		for index := range attachmentCount {
+			s.applyWrites(1, newAttachmentWrite("k", attach(index, nil)))
+		}
+		holders := random.Perm(attachmentCount)[:sharedCount]
+		for number, index := range holders {
+			s.applyWrites(1, newAttachmentWrite("k", attach(index, formatLocation(number))), newEnqueuingPut("k", string(formatLocation(number))))
+		}
+		s.applyWrites(1, newEnqueuingPut("k", "freed"), newEnqueuingPut("k", "new"))
+		s.pageLimits.maxOwnerBytes = 1500
+		for scan := newGarbageScan(); bytes.Compare(scan.Queue.StartKey, keys.Garbage.GetBound([]byte(keys.UserEnd))) < 0; {
+			page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
+			require.NoError(t, err)
+			var response zephyrv1.ListGarbageResponse
+			require.NoError(t, response.UnmarshalVT(page.Items))
+			for _, entry := range response.Entries {
+				require.Equal(t, "freed", string(entry.Object.Location), "seed %d", seed)
+				freedCount++
+			}
+			scan.Queue.StartKey = page.ResumeKey
+			if number, index := random.IntN(sharedCount), random.IntN(attachmentCount); !slices.Contains(holders, index) {
+				require.Zero(t, s.applyWrites(1, newAttachmentWrite("k", attach(index, formatLocation(number)), attach(holders[number], nil)))[0].Code)
+				holders[number] = index
+			}
+			if random.IntN(8) == 0 {
+				require.NoError(t, pickElement(random, s.Flush, func() error { return s.engine.Compact(storage.AllKeys) })())
+			}
+		}
 	}
-	require.Regexp(t, `^k@\d+=freed later@\d+=old$`, strings.Join(s.listGarbage(), " "))
+	require.Greater(t, freedCount, 25)
+}
+
+func TestKnownBugGarbageOfALargeKeyWaitsWhileCompactionsKeepRestartingItsCheck(t *testing.T) {
+	s := newStoreWithLargeKey(t)
+	s.pageLimits.maxOwnerBytes = maxPageReadBytes / 8
+	scan := newGarbageScan()
+	for pageCount := 0; ; pageCount++ {
+		page, err := s.Scan(scan, []byte(keys.UserEnd), nil, nil)
+		require.NoError(t, err)
+		require.NotContains(t, string(page.Items), "freed")
+		if scan.Queue.StartKey = page.ResumeKey; page.ItemCount > 0 {
+			require.Contains(t, string(page.Items), "later")
+			return
+		}
+		require.Less(t, pageCount, 20)
+		s.applyWrites(1, newAttachmentWrite("k", &zephyrv1.AttachmentWrite{Name: "other", Action: putAction}))
+		require.NoError(t, s.engine.Compact(storage.AllKeys))
+	}
 }
 
 func TestChangeRetainsTheNullVersionThatItsWriteHasRemoved(t *testing.T) {

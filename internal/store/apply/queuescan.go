@@ -26,9 +26,11 @@ func (m *StateMachine) describeQueueScan(selection *wire.GarbageScan) *recordSca
 	if keys.FindKeyspace(selection.StartKey) == keys.Changes {
 		scan.appendItem = new(changeEncoder).appendChange
 	} else {
-		scan.appendItem = (&garbageEncoder{
-			engine: m.engine, scan: scan, maxReplacedUnixNanoseconds: selection.MaxReplacedUnixNanoseconds, maxOwnerBytes: m.pageLimits.maxOwnerBytes,
-		}).appendEntry
+		encoder := &garbageEncoder{
+			engine: m.engine, checks: &m.locationChecks, scan: scan, maxReplacedUnixNanoseconds: selection.MaxReplacedUnixNanoseconds, maxOwnerBytes: m.pageLimits.maxOwnerBytes,
+		}
+		scan.span.Start, encoder.stepCount = decodeCheckPosition(selection.StartKey)
+		scan.appendItem, scan.encodePosition = encoder.appendEntry, encoder.encodePosition
 	}
 	return scan
 }
@@ -55,6 +57,7 @@ func (e *changeEncoder) appendChange(items, changeKey, value []byte) (_ []byte, 
 
 type garbageEncoder struct {
 	engine                     storage.Engine
+	checks                     *locationChecks
 	scan                       *recordScan
 	maxReplacedUnixNanoseconds int64
 	maxOwnerBytes              int
@@ -64,7 +67,10 @@ type garbageEncoder struct {
 	// liveLocations is the result of findLiveLocations for owner, if hasLiveLocations is set.
 	liveLocations    []uint64
 	hasLiveLocations bool
-	entry, object    []byte
+	// Otherwise check is that of owner, or nil. stepCount counts the earlier pages that have ended at the scan's first entry.
+	check         *checkResult
+	stepCount     int
+	entry, object []byte
 }
 
 func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ []byte, ackBytes int) {
@@ -73,7 +79,7 @@ func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ 
 		return items, 0
 	}
 	if owner := keys.GetOwnerKey(garbageKey); !bytes.Equal(owner, e.owner) {
-		e.owner, e.retainedRevision, e.hasLiveLocations = owner, e.findRetainedRevision(owner), false
+		e.owner, e.retainedRevision, e.hasLiveLocations, e.check = owner, e.findRetainedRevision(owner), false, nil
 		e.scan.extraReadEnd = keys.Garbage.GetBound(slices.Concat(owner, []byte{0}))
 	}
 	version, revision := keys.GetVersion(value), keys.GetRevision(value)
@@ -81,17 +87,8 @@ func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ 
 		e.scan.skipUntil = e.scan.extraReadEnd
 		return items, 0
 	}
-	if location := keys.GetLocation(value); len(location) > 0 {
-		if !e.hasLiveLocations {
-			e.liveLocations, e.hasLiveLocations = e.findLiveLocations(e.liveLocations[:0], e.owner)
-		}
-		if !e.hasLiveLocations { // An unread record may have the location of any entry of the key.
-			e.scan.skipUntil = e.scan.extraReadEnd
-			return items, 0
-		}
-		if _, isLive := slices.BinarySearch(e.liveLocations, xxh3.Hash(location)); isLive {
-			return items, 0
-		}
+	if location := keys.GetLocation(value); len(location) > 0 && !e.isLocationFree(garbageKey, xxh3.Hash(location)) {
+		return items, 0
 	}
 	bucket, key := keys.Decode(e.owner)
 	// A collector acknowledges the version of the listed object, so that must be the revision in garbageKey.
@@ -102,6 +99,52 @@ func (e *garbageEncoder) appendEntry(items, garbageKey, garbageValue []byte) (_ 
 		e.entry = appendVarintField(e.entry, originalVersionField, version)
 	}
 	return appendBytesField(items, entriesField, e.entry), keys.GetAckBytes(len(bucket) + len(key))
+}
+
+// isLocationFree reports whether e.owner lacks the location with hash, which is that of the entry with garbageKey. While that
+// is unknown, it ends the page at the entry, or else skips the entries of e.owner.
+func (e *garbageEncoder) isLocationFree(garbageKey []byte, hash uint64) bool {
+	if !e.hasLiveLocations && e.check == nil && !e.isResumed() {
+		e.liveLocations, e.hasLiveLocations = e.findLiveLocations(e.liveLocations[:0], e.owner)
+	}
+	if e.hasLiveLocations {
+		_, isLive := slices.BinarySearch(e.liveLocations, hash)
+		return !isLive
+	}
+	if e.check == nil {
+		result, err := e.checks.advance(e, garbageKey, hash)
+		e.check, e.scan.extraReadBytes, e.scan.err = &result, e.scan.extraReadBytes+result.readBytes, errors.Join(e.scan.err, err)
+	}
+	switch isLive, isKnown := e.check.isLive[hash]; {
+	case isKnown:
+		return !isLive
+	case e.check.hasFailed || e.countSteps(garbageKey) > maxCheckSteps:
+		e.scan.skipUntil = e.scan.extraReadEnd
+	case e.check.isLive == nil || !e.check.hasAllEntries: // Otherwise the entry is newer than the check, and a busy key always has one.
+		e.scan.endsPage = true
+	}
+	return false
+}
+
+// isResumed reports whether the last page of the pass has ended within a check of e.owner.
+func (e *garbageEncoder) isResumed() bool {
+	return e.stepCount > 0 && bytes.Equal(keys.GetOwnerKey(e.scan.span.Start), e.owner)
+}
+
+// countSteps returns how many pages, with this one, have ended at the entry with garbageKey if this one does.
+func (e *garbageEncoder) countSteps(garbageKey []byte) int {
+	if bytes.Equal(garbageKey, e.scan.span.Start) {
+		return e.stepCount + 1
+	}
+	return 1
+}
+
+// encodePosition returns the position of the next page, whose first record is garbageKey.
+func (e *garbageEncoder) encodePosition(garbageKey []byte) []byte {
+	if owner, suffix := keys.Garbage.DecodeKey(garbageKey); e.check == nil || len(suffix) != revisionBytes || !bytes.Equal(owner, e.owner) {
+		return garbageKey
+	}
+	return encodeCheckPosition(garbageKey, e.countSteps(garbageKey))
 }
 
 // findRetainedRevision returns the lowest revision of owner whose bytes an unacknowledged change may refer to. A garbage
@@ -136,27 +179,20 @@ func (e *garbageEncoder) findRetainedRevision(owner []byte) uint64 {
 // attachments of owner. They are of one view, because a write can pass a location between them. isComplete is false if
 // those records exceed e.maxOwnerBytes.
 func (e *garbageEncoder) findLiveLocations(hashes []uint64, owner []byte) (_ []uint64, isComplete bool) {
-	end := slices.Concat(owner, []byte{0})
-	spans := []storage.Span{
-		{Start: owner, End: end},
-		{Start: keys.History.GetBound(owner), End: append(keys.History.AppendKeyPrefix(nil, owner), keys.HistorySourceKind)},
-		{Start: keys.Attachments.GetBound(owner), End: keys.Attachments.GetBound(end)},
-	}
+	spans := getLocatedSpans(owner)
 	view, err := e.engine.NewView(spans...)
 	if err != nil {
 		e.scan.err = err
 		return hashes, false
 	}
 	defer view.Close()
-	readBytes := 0
+	budgetBytes := e.maxOwnerBytes
 	for _, span := range spans {
 		records := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: 1})
-		for key, value := records.Seek(span.Start); value != nil && readBytes <= e.maxOwnerBytes; key, value = records.Next() {
-			hashes, readBytes = append(hashes, xxh3.Hash(keys.GetLocation(value))), readBytes+len(key)+len(value)
-		}
-		e.scan.err = errors.Join(e.scan.err, records.Close())
+		_, err := visitLocations(records, span.Start, &budgetBytes, func(hash uint64) { hashes = append(hashes, hash) })
+		e.scan.err = errors.Join(e.scan.err, err)
 	}
-	if e.scan.extraReadBytes += readBytes; readBytes > e.maxOwnerBytes {
+	if e.scan.extraReadBytes += e.maxOwnerBytes - budgetBytes; budgetBytes < 0 {
 		return hashes, false
 	}
 	slices.Sort(hashes)

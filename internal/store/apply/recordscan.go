@@ -24,6 +24,10 @@ type recordScan struct {
 	err            error
 	// appendItem may raise skipUntil, to leave out all records below that key.
 	skipUntil []byte
+	// appendItem may set endsPage, so that the next page starts with its record. encodePosition, unless it is nil, converts the
+	// key of that page's first record to a resume key that is above the start of this page.
+	endsPage       bool
+	encodePosition func(key []byte) []byte
 }
 
 // findRecordScan returns nil for a listing of objects, which has a faster path of its own.
@@ -59,7 +63,9 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 	key, value := records.Seek(span.Start)
 	for value != nil && !isFull(key) {
 		extended, itemBytes := scan.appendItem(items, key, value)
-		if len(extended) > len(items) {
+		if scan.endsPage {
+			break
+		} else if len(extended) > len(items) {
 			itemCount++
 		} else {
 			omittedCount++
@@ -70,6 +76,9 @@ func (m *StateMachine) scanRecords(scan *recordScan, maxItems int, rangeEnd, buf
 			key, value = records.Seek(scan.skipUntil)
 			omittedCount += skippedKeysPerCost
 		}
+	}
+	if key != nil && scan.encodePosition != nil {
+		key = scan.encodePosition(key)
 	}
 	if key == nil {
 		key = span.End

@@ -202,10 +202,11 @@ func (m *StateMachine) GetRequestMemoryBytes() int64 {
 	return m.requests.table.GetMemoryBytes() + m.requests.buffer.GetMemoryBytes()
 }
 
-// ExpireRequests evicts old deduplication records. The store calls it about once a second, with a
+// ExpireRequests evicts old deduplication records, and old checks of locations. The store calls it about once a second, with a
 // monotonic now. It blocks during a write stall.
 func (m *StateMachine) ExpireRequests(now time.Duration, wallTime time.Time) error {
 	m.requests.buffer.Expire(now)
+	m.locationChecks.expire(now)
 	if err := m.requests.expireRecords(now, wallTime, m.readRequestBucket); err != nil {
 		return fmt.Errorf("expire deduplication records: %w", err)
 	}

@@ -23,7 +23,7 @@ const (
 	// leaves a full page of summaries to objects with S3's largest metadata.
 	maxPageReadBytes = 5 << 19
 	// maxPageOwnerBytes bounds the records of one key that a page of garbage compares with its entries. A longer
-	// read could time out in every attempt, and so end each pass at that key.
+	// read could time out in every attempt, so a larger key takes several pages. See locationCheck.
 	maxPageOwnerBytes = 32 << 20
 	// maxPagePrefixes bounds the seeks of one page. Each visits every memtable and sorted run.
 	maxPagePrefixes = 256

@@ -20,13 +20,14 @@ const formatVersion = "1"
 
 // StateMachine evaluates log entries and keeps their effects. It is safe for concurrent use.
 type StateMachine struct {
-	engine        storage.Engine
-	requests      *requestStore
-	dependencies  installDependencies
-	generation    generationCounter
-	lastLogTailID atomic.Uint64
-	uploads       uploadSet
-	pageLimits    pageLimits
+	engine         storage.Engine
+	requests       *requestStore
+	dependencies   installDependencies
+	generation     generationCounter
+	lastLogTailID  atomic.Uint64
+	uploads        uploadSet
+	pageLimits     pageLimits
+	locationChecks locationChecks
 	// receivedRequestBytes is the sum of receivedRequests.byteCount.
 	receivedRequestBytes atomic.Int64
 	recordLimits         atomic.Pointer[RecordLimits]
