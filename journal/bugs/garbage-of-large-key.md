@@ -6,11 +6,18 @@
 
 **Cause.** The listing stopped reading a key's records at the limit of a page, and took the unread ones for having other locations.
 
-**Fix.** An entry is listed only if the listing has read all records of its key. The limit is now 32 MiB, beyond which the key's entries stay in the queue. The listing keeps a hash of 8 bytes for each record.
+**Fix.** An entry is listed only if the listing has read all records of its key. One page reads up to 32 MiB of them, and keeps a hash of 8 bytes for each. At first a larger key's entries stayed in the queue until it shrank.
 
-**Rejected.** A key can have a million versions and a million attachments, or over 20 GB, and a scan has about a second. So without a limit, every pass would end at such a key. A check
-over several pages has several views, and a write can pass a location from a record that is still unread to one that has been read. An index of locations would add a write to every version, and existing keys would lack it.
+Now the pages stay at such an entry, with a count of steps in their position, and each advances a [check](../../internal/store/apply/locationcheck.go) in the memory of its replica. The check has up to 32,768 enqueued locations, and marks those
+that a record has. Each step has its own view, and a write can pass a location from a record that is still unread to one that has been read. So a step first reads what the engine reports as changed since the last one, as an incremental backup does.
+That covers imports and snapshots too, and adds nothing to a write. The step that lists an entry does so as well, so the result holds for its view.
 
-**Cost.** In memory, a page took 5 ms for a key with 20,000 versions, and 33 to 43 ms with 100,000. The bytes of a key beyond the limit stay allocated until it shrinks.
+**Rejected.** A key can have a million versions and a million attachments, or over 20 GB, and a scan has about a second. So without a limit, every pass would end at such a key. An index of locations would add a write to every version, and existing keys would lack it.
+A check in the background would have to stay current until the next pass, which can be hours later.
 
-**Tests.** `TestGarbageListingWithholdsALocationOfALargeKey`, `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation` with random limits, and `TestKnownBugGarbageOfAKeyBeyondTheReadLimitWaitsUntilItShrinks`.
+**What remains.** The engine no longer knows the changes once it has merged them into its base. The check then begins again, and after the fourth time the pass leaves the key. A check also omits the entries that are newer than its first step, or no pass would leave a busy key.
+
+**Cost.** In memory, a page took 5 ms for a key with 20,000 versions, and 33 to 43 ms with 100,000. A pass over keys of 30, 30 and 140 MiB took about 0.2 s on real processes. Each pass reads a large key whole while it has an entry that is old enough.
+
+**Tests.** `TestGarbageListingWithholdsALocationOfALargeKey`, `TestGarbageListingHasExactlyTheEntriesWhoseKeyLacksTheirLocation` with random limits, `TestGarbageListingChecksAKeyBeyondTheReadLimitInSeveralPages`,
+`TestGarbageListingOfALargeKeyNeverHasALocationThatMovesBetweenItsPages` and `TestKnownBugGarbageOfALargeKeyWaitsWhileCompactionsKeepRestartingItsCheck`.
