@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -149,16 +150,35 @@ func TestRestoreRemovesTheGarbageThatACopyHasTakenOverDuringTheBackup(t *testing
 
 func TestCellRestoreEnqueuesNoLocationOfACopy(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
-	url := "file://" + t.TempDir()
-	c.runCommandLines("split m/k --cell 2", "put videos/a --location first", "put videos/b --location second", "backup --to "+url, "put videos/c --location third",
-		"delete videos/a --enqueue-previous", "delete videos/b --enqueue-previous", "delete videos/c --enqueue-previous", "backup --to "+url,
-		"restore --bucket videos --as clips --number 1 --confirm-bytes-kept --from "+url, "delete clips/b")
-	c.loseCell(2)
-	c.runCommandLines("restore --cell 2 --confirm-stopped --from " + url)
-	var locations []string
-	for _, entry := range listAllGarbage(t, c.dialFirstCell(), client.ListGarbageRequest{}) {
-		locations = append(locations, string(entry.Object.Location))
+	for _, isCompletedAsEmpty := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCompletedAsEmpty=", isCompletedAsEmpty), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
+			directory := t.TempDir()
+			url := "file://" + directory
+			c.runCommandLines("split m/k --cell 2", "put videos/a --location first", "put videos/b --location second", "backup --to "+url, "put videos/c --location third",
+				"delete videos/a --enqueue-previous", "delete videos/b --enqueue-previous", "delete videos/c --enqueue-previous", "backup --to "+url,
+				"restore --bucket videos --as clips --number 1 --confirm-bytes-kept --from "+url, "delete clips/b")
+			c.loseCell(2)
+			if isCompletedAsEmpty {
+				_, err := backupclient.RestoreCell(newContext(t), repository.Directory(directory), 2, backupclient.RestoreOptions{
+					Admin: c.admin, Progress: io.Discard, Loader: c.connectLoader(func(load *wire.Import) error {
+						if load.Clears {
+							return errInterrupted
+						}
+						return nil
+					}),
+				})
+				require.ErrorContains(t, err, errInterrupted.Error())
+				c.runCommandLines("restore --cell 2 --confirm-stopped --empty")
+			} else {
+				c.runCommandLines("restore --cell 2 --confirm-stopped --from " + url)
+			}
+			var locations []string
+			for _, entry := range listAllGarbage(t, c.dialFirstCell(), client.ListGarbageRequest{}) {
+				locations = append(locations, string(entry.Object.Location))
+			}
+			require.Equal(t, []string{"second", "third"}, locations)
+		})
 	}
-	require.Equal(t, []string{"second", "third"}, locations)
 }

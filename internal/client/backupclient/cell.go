@@ -73,9 +73,7 @@ func RestoreCell(ctx context.Context, files repository.Repository, lostCell uint
 			return result, result.addUnavailableSpans(otherLostSpans)
 		}
 		if files == nil {
-			err = bulkjob.ForEach(ctx, spans, loader.getConcurrency(), func(ctx context.Context, span storage.Span) error {
-				return openEmptyRanges(ctx, options.Loader, span, lostCell)
-			})
+			err = loader.openClosedSpans(ctx, spans)
 		} else {
 			err = loader.restoreClosedSpans(ctx, spans)
 		}
@@ -337,15 +335,24 @@ func openRanges(ctx context.Context, loader *importer.Loader, span storage.Span,
 	return loader.OpenRanges(ctx, span.Start, span.End, run.RestoringCell, run)
 }
 
-// openEmptyRanges opens the closed ranges of span with what they have.
-func openEmptyRanges(ctx context.Context, loader *importer.Loader, span storage.Span, lostCell uint32) error {
-	return loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
-		if target.Range.RestoringCell != lostCell {
-			return nil
-		}
-		run := clusterState{target}.newRun([]byte(emptyInputID))
-		run.RestoringCell = lostCell
-		return openRanges(ctx, loader, storage.Span{Start: target.Range.StartKey, End: target.Range.EndKey}, run)
+// openClosedSpans opens the closed ranges of spans with what they have.
+func (l *cellRestorer) openClosedSpans(ctx context.Context, spans []storage.Span) error {
+	readLinks := sync.OnceValues(func() (copyLinks, error) { return l.readCopyLinks(ctx, spans) })
+	return bulkjob.ForEach(ctx, spans, l.getConcurrency(), func(ctx context.Context, span storage.Span) error {
+		return l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) (err error) {
+			if target.Range.RestoringCell != l.lostCell {
+				return nil
+			}
+			loaded := loadedRange{l.Loader, storage.Span{Start: target.Range.StartKey, End: target.Range.EndKey}, clusterState{target}.newRun([]byte(emptyInputID))}
+			loaded.run.RestoringCell = l.lostCell
+			var links copyLinks
+			if slices.ContainsFunc(target.ImportHistory.GetSpans(), func(record *wire.LoadedSpan) bool { return keys.FindKeyspace(record.StartKey) == keys.Garbage }) {
+				if links, err = readLinks(); err != nil {
+					return errors.New(err.Error()) // A retry would get the same error.
+				}
+			}
+			return links.openWithoutGarbageOfCopies(ctx, loaded)
+		})
 	})
 }
 

@@ -136,7 +136,7 @@ func (l *cellRestorer) readCopyLinks(ctx context.Context, closed []storage.Span)
 		return nil
 	})
 	for _, span := range importhistory.NewSpanSet(restored) {
-		if err == nil {
+		if err == nil && l.manifest != nil {
 			err = links.addBackupCopies(ctx, l.streamLoader, span)
 		}
 	}
