@@ -36,7 +36,9 @@ func newDepartureLog(m *membership) *departureLog {
 	}
 	// An earlier release has written the record, and has not said which of these nodes an operator has removed.
 	for _, address := range record.LostCacheAddresses {
-		if !m.cell.drains.findDrainOrder(address).GetIsDraining() {
+		// A cache of another cell registers only on demand, so it may have restarted without a new registration.
+		isServing := slices.ContainsFunc(m.cell.directory.Cells(), func(cell *wire.Cell) bool { return slices.Contains(cell.CacheAddresses, address) })
+		if !isServing && !m.cell.drains.findDrainOrder(address).GetIsDraining() {
 			l.recordCrash(&wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Address: address})
 		}
 	}

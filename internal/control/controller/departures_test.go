@@ -19,10 +19,11 @@ func TestDeparturesInARecordOfAnEarlierReleaseCountAsCrashes(t *testing.T) {
 			{Node: newWitness("silent")}, {Node: newWitness("returned")}, {Node: newWitness("drained"), IsDraining: true},
 			{Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Address: "store"}},
 		},
-		LostCacheAddresses: []string{"silent cache", "drained cache"}, DrainOrders: []*wire.DrainOrder{{Address: "drained cache", IsDraining: true}},
+		LostCacheAddresses: []string{"silent cache", "foreign cache", "drained cache"}, DrainOrders: []*wire.DrainOrder{{Address: "drained cache", IsDraining: true}},
 	}
 	listCrashedAddresses := func() (addresses []string) {
-		c := &cellController{}
+		c := &cellController{directory: newDirectory()}
+		c.directory.UpdateCells(&wire.Cell{Id: 2, Version: 1, CacheAddresses: []string{"foreign cache"}})
 		c.members = newMembership(c, record)
 		c.drains = newDrainOrders(c.members)
 		for _, n := range newDepartureLog(c.members).listCrashedNodes() {
