@@ -383,6 +383,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [On slow stores, a later request of its account failed a part of a batch](bugs/later-request-sheds-batch.md)
 - [A leader that neither a cache nor the controller reached kept its ranges](bugs/leader-cut-off-from-cache-and-controller.md)
 - [Lenient base64 merged different values](bugs/lenient-base64.md)
+- [An account got twice its limit from loops that took turns](bugs/limit-leaks-through-idle-loops.md)
 - [An HTTP call above its account's limit was refused after a second](bugs/limited-call-is-refused-late.md)
 - [The simulation blamed clocks for a LIST that restarted after every failed page](bugs/list-restarts-fail-clock-check.md)
 - [One ListVersions crashed every replica of a range](bugs/list-versions-starts-below-prefix.md)

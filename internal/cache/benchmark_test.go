@@ -99,7 +99,7 @@ func startInstantCache(t testing.TB, entryCount int64, keyCount uint64) (sendGet
 		entries.Close()
 		require.Equal(t, sentCount, client.valueCount)
 	})
-	w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries, newSharedSpans(0), nil)
+	w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries, newSharedSpans(0), &limiter{}, nil)
 	sinceBoot, wallTime := loop.ReadClocks()
 	lease := member.NewLease(&wire.HeartbeatResponse{LeaseMilliseconds: 1}, sinceBoot, wallTime)
 	w.checker.grants.set(1, grant{registrationID: 1, roster: &wire.Roster{Cell: 1}, lease: lease})

@@ -82,9 +82,9 @@ func New(loops []event.Loop, config Config) (*Cache, error) {
 		}
 	}
 	register := func(cell uint32) { loops[0].Post(func() { c.membership.registrar.register(cell) }) }
-	spans := newSharedSpans(config.MemoryBytes)
+	spans, limits := newSharedSpans(config.MemoryBytes), &limiter{}
 	for _, loop := range loops {
-		c.workers = append(c.workers, newWorker(loop, &config, c.entries, spans, register))
+		c.workers = append(c.workers, newWorker(loop, &config, c.entries, spans, limits, register))
 	}
 	for index, w := range c.workers {
 		w.relay = newRelay(c.workers, index)

@@ -70,7 +70,7 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	if r.hopCount == 0 {
 		r.limit = w.limiter.findLimit(m, message)
 	}
-	if r.limit != nil && r.limit.clusterRate == 0 {
+	if r.limit != nil && r.limit.isBlocked() {
 		reply := w.refuse(shedByAccountLimit)
 		reply.GetError().RetryAfterMilliseconds = blockedRetryMilliseconds
 		w.sendReply(r, reply, 0)

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"cmp"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,18 +17,31 @@ const (
 	limitBurstPeriod = time.Second
 	// blockedRetryMilliseconds is the delay that the refusal of a blocked account suggests.
 	blockedRetryMilliseconds = 1000
-	// minUsagePeriod is the shortest period over which a loop measures the usage of a limit.
+	// minUsagePeriod is the shortest period over which a cache measures the usage of a limit.
 	minUsagePeriod = 200 * time.Millisecond
+	// A cache still reports its requests for usageMemory after the last. One burst can spend the tokens of that long, so
+	// caches that take turns would otherwise each get the share of the few that are busy at a time.
+	usageMemory = limitBurstPeriod + maxQueueTime
 )
 
-// limiter has one worker's shares of the accounts' limits, which its admitter enforces.
+// limiter has a cache's shares of the accounts' limits, which the admitters of its loops enforce together. HTTP calls move
+// from loop to loop, so a share for each would be saved up by the idle ones. Any loop may call findLimit, and only the first the rest.
 type limiter struct {
-	// limits is nil while no account has one. It is that of the settings with revision.
-	limits     map[limitKey]*accountLimit
+	// limits is nil while no account has one. It is that of the settings with revision, and is never modified.
+	limits     atomic.Pointer[limitTable]
 	revision   uint64
 	measuredAt time.Duration
-	// usages is of the period that ended at measuredAt, in any order. Any goroutine may read it.
-	usages atomic.Pointer[[]*wire.LimitUsage]
+	// usages is of the period that ended at measuredAt.
+	usages []*wire.LimitUsage
+}
+
+type limitTable map[limitKey]*accountLimit
+
+func (l *limiter) getLimits() limitTable {
+	if limits := l.limits.Load(); limits != nil {
+		return *limits
+	}
+	return nil
 }
 
 type limitKey struct {
@@ -34,8 +49,11 @@ type limitKey struct {
 	kind    wire.LimitKind
 }
 
-// accountLimit is the limit of one account's reads or writes.
+// accountLimit is the limit of one account's reads or writes. It is safe for concurrent use.
 type accountLimit struct {
+	mutex sync.Mutex
+	// now never decreases, although each loop has its own time.
+	now time.Duration
 	// clusterRate is 0 if the account is blocked.
 	clusterRate float64
 	tokens      admission.TokenBucket
@@ -43,11 +61,19 @@ type accountLimit struct {
 	startCount  int
 	isThrottled bool
 	lastRate    float64
+	// recentPeriods has those with a start that have ended within usageMemory, oldest first.
+	recentPeriods []usagePeriod
+}
+
+type usagePeriod struct {
+	endedAt    time.Duration
+	startCount int
 }
 
 // findLimit returns the limit of a client's request, or nil. The consumers of queues free space, so they have none.
 func (l *limiter) findLimit(m *method.Method, request *wire.Message) *accountLimit {
-	if l.limits == nil || m.IsQueueCall {
+	limits := l.getLimits()
+	if limits == nil || m.IsQueueCall {
 		return nil
 	}
 	target := m.GetTarget(request)
@@ -55,17 +81,33 @@ func (l *limiter) findLimit(m *method.Method, request *wire.Message) *accountLim
 	if m.Kind == method.KindWrite {
 		key.kind = wire.LimitKind_LIMIT_KIND_WRITES
 	}
-	return l.limits[key]
+	return limits[key]
+}
+
+// lock takes the mutex, and advances a.now.
+func (a *accountLimit) lock(now time.Duration) {
+	a.mutex.Lock()
+	a.now = max(a.now, now)
+}
+
+func (a *accountLimit) isBlocked() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.clusterRate == 0
 }
 
 // hasToken reports whether a request may start now.
 func (a *accountLimit) hasToken(now time.Duration) bool {
-	hasToken := a.clusterRate > 0 && a.tokens.GetDelay(now) == 0
+	a.lock(now)
+	defer a.mutex.Unlock()
+	hasToken := a.clusterRate > 0 && a.tokens.GetDelay(a.now) == 0
 	a.isThrottled = a.isThrottled || !hasToken
 	return hasToken
 }
 
 func (a *accountLimit) chargeRequest() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.tokens.Charge(1)
 	a.startCount++
 }
@@ -82,61 +124,82 @@ func (l *limiter) update(settings *wire.Settings, totals []*wire.LimitUsage, now
 	for _, total := range totals {
 		totalsByKey[limitKey{total.Account, total.Kind}] = total
 	}
-	for key, limit := range l.limits {
-		if limit.clusterRate > 0 {
-			limit.tokens.SetRate(admission.GetLimitShare(limit.clusterRate, limit.lastRate, totalsByKey[key]), now)
-		}
+	for key, limit := range l.getLimits() {
+		limit.setShare(totalsByKey[key], now)
 	}
 }
 
+func (a *accountLimit) setShare(total *wire.LimitUsage, now time.Duration) {
+	a.lock(now)
+	defer a.mutex.Unlock()
+	if a.clusterRate > 0 {
+		a.tokens.SetRate(admission.GetLimitShare(a.clusterRate, a.lastRate, total), a.now)
+	}
+}
+
+// setClusterRate is followed by setShare. Until then, tokens come at shareRate, where 0 is no limit.
+func (a *accountLimit) setClusterRate(clusterRate, shareRate float64, now time.Duration) {
+	a.lock(now)
+	defer a.mutex.Unlock()
+	a.clusterRate = clusterRate
+	a.tokens.SetRate(shareRate, a.now)
+}
+
 func (l *limiter) replaceLimits(settings *wire.Settings, now time.Duration) {
-	previous := l.limits
-	l.limits, l.revision = nil, settings.GetRevision()
+	previous, limits := l.getLimits(), limitTable{}
 	addLimit := func(key limitKey, rate *uint32) {
-		if rate == nil {
-			return
+		if rate != nil {
+			limits[key] = cmp.Or(previous[key], &accountLimit{tokens: admission.TokenBucket{MaxAge: limitBurstPeriod}})
+			limits[key].setClusterRate(float64(*rate), float64(*rate), now)
 		}
-		if l.limits == nil {
-			l.limits = map[limitKey]*accountLimit{}
-		}
-		l.limits[key] = cmp.Or(previous[key], &accountLimit{tokens: admission.TokenBucket{MaxAge: limitBurstPeriod}})
-		l.limits[key].clusterRate = float64(*rate)
-		delete(previous, key)
 	}
 	for _, limit := range settings.GetLimits() {
 		addLimit(limitKey{limit.Account, wire.LimitKind_LIMIT_KIND_READS}, limit.ReadsPerSecond)
 		addLimit(limitKey{limit.Account, wire.LimitKind_LIMIT_KIND_WRITES}, limit.WritesPerSecond)
 	}
-	for _, removed := range previous { // Waiting requests still refer to it.
-		removed.clusterRate = 1
-		removed.tokens.SetRate(0, now)
+	if l.revision = settings.GetRevision(); len(limits) == 0 {
+		l.limits.Store(nil)
+	} else {
+		l.limits.Store(&limits)
+	}
+	for key, removed := range previous {
+		if limits[key] == nil { // Waiting requests still refer to it.
+			removed.setClusterRate(1, 0, now)
+		}
 	}
 }
 
 func (l *limiter) measureUsages(period, now time.Duration) {
 	var usages []*wire.LimitUsage
-	for key, limit := range l.limits {
-		limit.lastRate = float64(limit.startCount) / period.Seconds()
-		switch {
-		case limit.clusterRate == 0:
-		case limit.isThrottled || limit.tokens.GetDelay(now) > 0:
-			usages = append(usages, &wire.LimitUsage{Account: key.account, Kind: key.kind, LoopCount: 1, ThrottledLoopCount: 1})
-		case limit.startCount > 0:
-			usages = append(usages, &wire.LimitUsage{Account: key.account, Kind: key.kind, LoopCount: 1, UnthrottledRate: limit.lastRate})
+	for key, limit := range l.getLimits() {
+		if usage := limit.finishPeriod(period, now); usage != nil {
+			usage.Account, usage.Kind = key.account, key.kind
+			usages = append(usages, usage)
 		}
-		limit.startCount, limit.isThrottled = 0, false
 	}
-	l.measuredAt = now
-	l.usages.Store(&usages)
+	l.measuredAt, l.usages = now, admission.SumLimitUsages(usages)
 }
 
-// sumLimitUsages returns the last usages of all workers together.
-func sumLimitUsages(workers []*worker) []*wire.LimitUsage {
-	var reports [][]*wire.LimitUsage
-	for _, w := range workers {
-		if usages := w.limiter.usages.Load(); usages != nil {
-			reports = append(reports, *usages)
-		}
+// finishPeriod returns nil if there is no usage to report.
+func (a *accountLimit) finishPeriod(period, now time.Duration) (usage *wire.LimitUsage) {
+	a.lock(now)
+	defer a.mutex.Unlock()
+	a.lastRate = float64(a.startCount) / period.Seconds()
+	a.recentPeriods = slices.DeleteFunc(a.recentPeriods, func(p usagePeriod) bool { return now-p.endedAt >= usageMemory })
+	if a.startCount > 0 {
+		a.recentPeriods = append(a.recentPeriods, usagePeriod{now, a.startCount})
 	}
-	return admission.SumLimitUsages(reports...)
+	var recentRate float64
+	for _, p := range a.recentPeriods {
+		recentRate += float64(p.startCount) / usageMemory.Seconds()
+	}
+	switch {
+	case a.clusterRate == 0:
+	case a.isThrottled || a.tokens.GetDelay(a.now) > 0:
+		usage = &wire.LimitUsage{LoopCount: 1, ThrottledLoopCount: 1}
+	case recentRate > 0:
+		usage = &wire.LimitUsage{LoopCount: 1, UnthrottledRate: cmp.Or(a.lastRate, recentRate)}
+	}
+	a.startCount, a.isThrottled = 0, false
+	return usage
 }

@@ -107,7 +107,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.measured, m.measuredAt = current, m.loop.Now()
 		m.updateUnreachableStores()
 	}
-	m.report.IsServing, m.report.LimitUsages = m.isServing(), sumLimitUsages(m.workers)
+	m.report.IsServing, m.report.LimitUsages = m.isServing(), m.workers[0].limiter.usages
 	heartbeat.Cache = proto.CloneOf(&m.report)
 }
 
@@ -118,11 +118,9 @@ func (m *membership) distributeSettings(response *wire.HeartbeatResponse, _ time
 	if len(current.GetLimits()) == 0 && response.Settings == nil {
 		return
 	}
+	m.workers[0].limiter.update(current, response.LimitUsages, m.loop.Now())
 	for _, w := range m.workers {
-		w.loop.Post(func() {
-			w.limiter.update(current, response.LimitUsages, w.loop.Now())
-			w.slowLog.threshold = settings.SlowRequestTime.Get(current, settings.SlowRequestTime.Default)
-		})
+		w.loop.Post(func() { w.slowLog.threshold = settings.SlowRequestTime.Get(current, settings.SlowRequestTime.Default) })
 	}
 }
 
@@ -137,11 +135,11 @@ func (m *membership) bindWorkers(clusterID uint64) {
 
 func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 	m.workers[0].router.spans.applyUpdate(update)
+	if limits := m.workers[0].limiter; update.Settings != nil && limits.revision == 0 { // Later settings come with the heartbeat responses.
+		limits.update(update.Settings, nil, m.loop.Now())
+	}
 	for _, w := range m.workers {
 		w.loop.Post(func() {
-			if update.Settings != nil && w.limiter.revision == 0 { // Later settings come with the heartbeat responses.
-				w.limiter.update(update.Settings, nil, w.loop.Now())
-			}
 			wasComplete := w.router.feed.isComplete
 			w.router.applyUpdate(update)
 			if w == m.workers[0] {

@@ -88,7 +88,7 @@ func TestWaitInTheHTTPServerCountsTowardsTheRefusalOfALimitedCall(t *testing.T) 
 	limit := &accountLimit{clusterRate: 1}
 	limit.tokens.SetRate(0.01, h.world.Now())
 	limit.tokens.Charge(1000)
-	h.cache.workers[0].limiter.limits = map[limitKey]*accountLimit{{testBucket, wire.LimitKind_LIMIT_KIND_READS}: limit}
+	h.cache.workers[0].limiter.limits.Store(&limitTable{{testBucket, wire.LimitKind_LIMIT_KIND_READS}: limit})
 	request := newGet("a")
 	request.QueueWaitMilliseconds = uint32(gateWait.Milliseconds())
 	latency := h.requireCode(h.submitTo(h.cache, request), wire.Code_CODE_RESOURCE_EXHAUSTED).getLatency()

@@ -37,7 +37,7 @@ type worker struct {
 	admitter *admitter
 	// memory divides the memory of the clients' connections.
 	memory      admission.FairBudget
-	limiter     limiter
+	limiter     *limiter // of all workers
 	isStopping  bool
 	spanQueries spanQueryTable
 
@@ -51,11 +51,12 @@ type worker struct {
 	valueBuffer []byte
 }
 
-func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans *sharedSpans, register func(cell uint32)) *worker {
+func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans *sharedSpans, limits *limiter, register func(cell uint32)) *worker {
 	grants := newGrantTable(register)
 	w := &worker{
 		loop:        loop,
 		node:        config.Node,
+		limiter:     limits,
 		spanQueries: spanQueryTable{},
 		entries:     newEntryBatcher(loop, entries),
 		router:      newRouter(loop, config.Node, spans, grants),

@@ -7,8 +7,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
-// An account's limit holds for the whole cluster, but each cache loop has its own TokenBucket. The loops report their
-// usage in heartbeats, the controllers add it up, and each loop derives its rate from the total.
+// An account's limit holds for the whole cluster, but each cache has its own TokenBucket. The caches report their
+// usage in heartbeats, the controllers add it up, and each cache derives its rate from the total.
 
 // SumLimitUsages returns one sum for each limit in reports, in a defined order.
 func SumLimitUsages(reports ...[]*wire.LimitUsage) (sums []*wire.LimitUsage) {
@@ -29,8 +29,8 @@ func SumLimitUsages(reports ...[]*wire.LimitUsage) (sums []*wire.LimitUsage) {
 	return sums
 }
 
-// GetLimitShare returns the requests per second that a loop with ownRate may start under a positive limit. total is
-// the usage of all loops, or nil if there is none. The throttled loops divide what the others leave, and no loop
+// GetLimitShare returns the requests per second that a cache with ownRate may start under a positive limit. total is
+// the usage of all caches, or nil if there is none. The throttled caches divide what the others leave, and no cache
 // gets less than an equal share.
 func GetLimitShare(limit, ownRate float64, total *wire.LimitUsage) float64 {
 	loopCount, spareRate := float64(max(1, total.GetLoopCount())), limit-total.GetUnthrottledRate()

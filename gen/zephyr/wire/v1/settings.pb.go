@@ -229,7 +229,7 @@ type LimitUsage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Kind    LimitKind              `protobuf:"varint,2,opt,name=kind,proto3,enum=zephyr.wire.v1.LimitKind" json:"kind,omitempty"`
-	// The loops that have requests of the account, and those of them at which the requests wait for the limit.
+	// The caches (loops, before version 6) that have requests of the account, and those of them at which the requests wait for the limit.
 	LoopCount          uint32 `protobuf:"varint,3,opt,name=loop_count,json=loopCount,proto3" json:"loop_count,omitempty"`
 	ThrottledLoopCount uint32 `protobuf:"varint,4,opt,name=throttled_loop_count,json=throttledLoopCount,proto3" json:"throttled_loop_count,omitempty"`
 	// The requests per second of the loops that are not throttled.
