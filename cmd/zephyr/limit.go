@@ -17,7 +17,9 @@ func newLimitCommand() *cobra.Command {
 	command.Long = command.Short + `.
 
 A limit holds for the whole cluster, within 5 s. Requests above it get
-resource_exhausted. A request without an account counts for its bucket.`
+resource_exhausted. A request without an account counts for its bucket. The calls of the
+garbage and change queues have no limit. While the root range is down, each cell can
+serve the whole rate.`
 	return command
 }
 

@@ -97,7 +97,7 @@ func addCacheFlags(flags *pflag.FlagSet, prefix string, config *node.CacheConfig
 	flags.BoolVar(&config.DisableDatagrams, prefix+"no-datagrams", false, "use only TCP, which costs more CPU")
 	flags.Int64Var(&config.MaxEntries, prefix+"max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --"+prefix+"memory)")
 	flags.Var((*positiveCount)(&config.MaxInFlightCost), prefix+"max-in-flight",
-		"requests per thread at which the cache sheds, in units of one Get (default 32768)")
+		"requests that each thread of the cache runs at once while others queue, in units of one Get (default 32768)")
 }
 
 // newNodeCommand returns a command with the flags that all roles share. The native port defaults
