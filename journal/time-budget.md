@@ -232,9 +232,31 @@ One such run had a backlog until second 20. After a process had touched all 121 
 - **Steal.** Three of the six machines that these runs were given lost over 20% of their CPU time, and no rate near the target holds then.
 
 ### The scored runs
-[They](../docs/performance.md#caches-in-the-stores-processes) timed c80c0e7b against 721eff7e, and the host took over 20% from the second pair on. The one quiet run of c80c0e7b **missed the limits** with a get p99 of 5.7 ms.
+They timed c80c0e7b against 721eff7e, and the host took over 20% from the second pair on. The one quiet run of c80c0e7b **missed the limits** with a get p99 of 5.7 ms.
 Its hit rate was 67% instead of 42%, so its clients had no affinity.
 
 The cause is da6b1cf1, which lets an affinity skip every flooded cache. The class `logs` writes about 48,000 keys per second, and from 40,000 in one range a store counts as flooded, so with three stores all caches are skipped.
 
 With [the fix](bugs/flood-flag-ends-affinity.md), 629bea6d had a hit rate of 42% and **met the limits with seeds 1, 2 and 3**, at a get p99 of 4.1 to 4.3 ms and 0.1% steal on another machine. Those runs lasted 210 s, where the target asks for 300. Between them, 721eff7e met the limits in one of three runs of 20 s.
+
+The first two rows had one machine, and a build with tracing. The next six had a second, and the last six a third. All were of the family 25, with touched memory.
+
+| Build | Run | Arrivals/s | Per core | Steal | Limits | Get p50 / p99 / p99.9, ms | Write p99 / p99.9, ms | LIST p99 / p99.9, ms | Server / generator µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fdc5a354` | 300 s, seed 1 | 590,000 | 50,090 | 0.2% | met | 2.4 / 4.7 / 15 | 16 / 28 | 10 / 26 | 17.0 / 18.7 |
+| `fdc5a354` | 20 s, seed 2 | 660,000 | 56,040 | 0.3% | met | 2.4 / 4.2 / 7.6 | 15 / 19 | 9 / 12 | 14.9 / 17.1 |
+| `721eff7e` | 150 s, seed 1 | 590,000 | 50,090 | 3.2% | **missed** | 2.6 / **9.3** / **69** | **34** / 98 | **29** / **101** | 17.0 / 18.7 |
+| `c80c0e7b` | 300 s, seed 1 | 590,000 | 50,090 | 0.1% | **missed** | 2.6 / **5.7** / 16 | 18 / 31 | 12 / 27 | 16.7 / 20.5 |
+| `721eff7e` | 150 s, seed 2 | 590,000 | 37,290 | 24% | **missed**, 25% errors | 348 / 1,999 / 2,982 | 3,473 / 4,588 | 4,456 / 4,981 | 19.1 / 32.5 |
+| `c80c0e7b` | 300 s, seed 2 | 590,000 | 28,470 | 22% | **missed**, 43% errors | 582 / 2,753 / 3,768 | 3,768 / 4,784 | 3,899 / 4,784 | 24.1 / 45.7 |
+| `721eff7e` | 150 s, seed 3 | 590,000 | 30,960 | 24% | **missed**, 38% errors | 479 / 2,163 / 3,179 | 3,637 / 4,719 | 4,129 / 4,915 | 21.7 / 40.5 |
+| `c80c0e7b` | 300 s, seed 3 | 590,000 | 28,620 | 20% | **missed**, 42% errors | 606 / 2,687 / 3,670 | 3,572 / 4,719 | 3,801 / 4,719 | 24.6 / 46.0 |
+| `721eff7e` | 20 s, seed 1 | 590,000 | 50,100 | 0.2% | **missed** | 2.3 / **10** / **82** | **24** / 94 | 18 / **104** | 16.2 / 18.1 |
+| `629bea6d` | 210 s, seed 1 | 590,000 | 50,090 | 0.1% | met | 2.2 / 4.1 / 9.5 | 14 / 22 | 9 / 18 | 16.5 / 17.8 |
+| `721eff7e` | 20 s, seed 2 | 590,000 | 50,070 | 0.1% | **missed** | 2.2 / **23** / **164** | **43** / **160** | **45** / **170** | 16.0 / 17.3 |
+| `629bea6d` | 210 s, seed 2 | 590,000 | 50,080 | 0.1% | met | 2.2 / 4.3 / 15 | 15 / 71 | 10 / 74 | 16.4 / 17.9 |
+| `721eff7e` | 20 s, seed 3 | 590,000 | 50,070 | 0.1% | met | 2.2 / 4.0 / 15 | 14 / 25 | 9 / 20 | 16.1 / 17.5 |
+| `629bea6d` | 210 s, seed 3 | 590,000 | 50,090 | 0.1% | met | 2.2 / 4.1 / 9.9 | 14 / 21 | 9 / 16 | 16.4 / 17.6 |
+
+**The 210 s were too short to decide.** In [six runs of 300 s](../docs/performance.md#caches-in-the-stores-processes), 672658b9, which has the code of 629bea6d, had a get p99 of 4.6, 5.4 and 4.4 ms, and 721eff7e one of 21, 4.8 and 4.8 ms. So both met the limits twice.
+With every seed, the bad seconds of 672658b9 were at 70 to 83 s, 185 to 220 s and 289 s. The first two groups have the period of the stores' collections.
