@@ -61,6 +61,7 @@ var (
 			return Target{r.GetAccount(), r.GetBucket(), max(r.GetPrefix(), r.GetStartAfter())}
 		},
 		estimateReplyBytes: keys.EstimatePageBytes,
+		reset:              (*zephyrv1.ListRequest).Reset,
 	})
 	Update = define(definition[zephyrv1.UpdateRequest]{
 		Properties: Properties{Kind: KindWrite, Class: admission.ClassForeground, MinVersion: clusterversion.V5},

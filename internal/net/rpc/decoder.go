@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/method"
@@ -42,6 +43,8 @@ type Decoder struct {
 type decodedMessage struct {
 	message *wire.Message
 	buffer  []byte
+	// firstSentAt, unless it is nil, is the empty first_sent_at that a spare write has kept.
+	firstSentAt *timestamppb.Timestamp
 }
 
 // TakeBuffer returns an empty recycled buffer for a payload of size bytes that starts with prefix, or nil.
@@ -55,13 +58,18 @@ func (d *Decoder) TakeBuffer(prefix []byte, size int) (buffer []byte) {
 // Decode returns the message that payload encodes. It takes ownership of payload, up to its capacity.
 func (d *Decoder) Decode(payload []byte) (*wire.Message, error) {
 	spare := &d.spares[findBodyField(payload)]
-	message := spare.message
-	spare.message = nil
+	message, firstSentAt := spare.message, spare.firstSentAt
+	spare.message, spare.firstSentAt = nil, nil
 	if message == nil {
 		message = &wire.Message{}
 	}
-	d.latest = decodedMessage{message, payload}
-	return message, message.UnmarshalVTUnsafe(payload)
+	err := message.UnmarshalVTUnsafe(payload)
+	if firstSentAt != nil && firstSentAt.Seconds == 0 { // The payload may lack the field, which must then be nil.
+		*message = wire.Message{}
+		err = message.UnmarshalVTUnsafe(payload)
+	}
+	d.latest = decodedMessage{message: message, buffer: payload}
+	return message, err
 }
 
 // DecodeCopy is like Decode, but the caller keeps payload.
@@ -70,19 +78,23 @@ func (d *Decoder) DecodeCopy(payload []byte) (*wire.Message, error) {
 }
 
 // Recycle empties message for reuse and returns its encoding, which may be overwritten. It does
-// nothing unless message is the last one decoded and its type is one that [resetBody] knows.
+// nothing unless message is the last one decoded and its type is one that [resetBody] or [resetRequest] knows.
 func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
 	if message != d.latest.message || cap(d.latest.buffer) > maxRecycledBytes {
 		return nil
 	}
 	// The field comes from the message, because its encoding may have several bodies, of which the last counts.
+	var firstSentAt *timestamppb.Timestamp
 	field := resetBody(message)
+	if field == 0 {
+		field, firstSentAt = resetRequest(message)
+	}
 	if field == 0 {
 		return nil
 	}
 	*message = wire.Message{Body: message.Body}
 	spare, buffer := &d.spares[field], d.latest.buffer
-	spare.message = message
+	spare.message, spare.firstSentAt = message, firstSentAt
 	if cap(buffer) > cap(spare.buffer) {
 		spare.buffer = buffer
 	}
@@ -90,7 +102,7 @@ func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
 	return buffer
 }
 
-// resetBody empties the body of message and returns its field number, or 0 for a type that is too rare to recycle.
+// resetBody empties the body of message and returns its field number, or 0 for a client's request or a type that is too rare to recycle.
 // The generated code merges into a body of the type that it decodes.
 func resetBody(message *wire.Message) protowire.Number {
 	switch body := message.Body.(type) {
@@ -125,13 +137,27 @@ func resetBody(message *wire.Message) protowire.Number {
 		body.AnnounceResponse.Reset()
 		return announceResponseField
 	default:
-		m := method.Find(message)
-		if m == nil || m.Reset == nil {
-			return 0
-		}
-		m.Reset(message)
-		return m.Field
+		return 0
 	}
+}
+
+// resetRequest is resetBody for a client's request. A write keeps the memory of its first_sent_at, which is returned.
+func resetRequest(message *wire.Message) (field protowire.Number, firstSentAt *timestamppb.Timestamp) {
+	m := method.Find(message)
+	if m == nil || m.Reset == nil {
+		return 0, nil
+	}
+	if m.GetWriteIdentity == nil {
+		m.Reset(message)
+		return m.Field, nil
+	}
+	identity := m.GetWriteIdentity(message)
+	if firstSentAt = *identity.FirstSentAt; firstSentAt != nil {
+		*firstSentAt = timestamppb.Timestamp{}
+	}
+	m.Reset(message)
+	*identity.FirstSentAt = firstSentAt
+	return m.Field, firstSentAt
 }
 
 // findBodyField returns the field number of the first body in payload, whose other fields are all varints.

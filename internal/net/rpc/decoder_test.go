@@ -36,6 +36,12 @@ var recyclableMessages = [][2]*wire.Message{
 		{Body: &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{}}},
 	},
 	{
+		{Body: &wire.Message_List{List: &zephyrv1.ListRequest{
+			Bucket: "b", Prefix: "p", Delimiter: "/", StartAfter: "s", PageToken: "t", MaxKeys: 1, Account: "a", SummaryOnly: true,
+		}}},
+		{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: "other"}}},
+	},
+	{
 		{Body: &wire.Message_ReadResponse{ReadResponse: &wire.ReadResponse{
 			Position: 1, Values: [][]byte{{1}, {2}}, ShedIndexes: []uint32{1}, Page: &wire.ScanPage{ItemCount: 1},
 		}}},
@@ -112,4 +118,34 @@ func TestDecodingRecycledGetAllocatesNothing(t *testing.T) {
 		message, _ := decoder.DecodeCopy(payload)
 		decoder.Recycle(message)
 	}))
+}
+
+func TestRecycledWriteHasOnlyItsOwnFirstSentTime(t *testing.T) {
+	times := []*timestamppb.Timestamp{nil, {}, {Nanos: 1}, {Seconds: 2}, {Seconds: 3, Nanos: 4}}
+	var decoder rpc.Decoder
+	for _, earlier := range times {
+		for _, later := range times {
+			for _, firstSentAt := range []*timestamppb.Timestamp{earlier, later} {
+				put := &zephyrv1.PutRequest{Key: "k", FirstSentAt: firstSentAt, Attachments: []*zephyrv1.AttachmentWrite{{}}}
+				decoder.Recycle(decodeMessage(t, &decoder, &wire.Message{Body: &wire.Message_Put{Put: put}}))
+				deletion := &zephyrv1.DeleteRequest{Key: "k", FirstSentAt: firstSentAt}
+				decoder.Recycle(decodeMessage(t, &decoder, &wire.Message{Body: &wire.Message_Delete{Delete: deletion}}))
+			}
+		}
+	}
+}
+
+func TestDecodingRecycledWriteOrListAllocatesNothing(t *testing.T) {
+	for _, request := range []*wire.Message{
+		{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Key: "k", FirstSentAt: &timestamppb.Timestamp{Seconds: 1}}}},
+		{Body: &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{Key: "k", FirstSentAt: &timestamppb.Timestamp{Seconds: 1}}}},
+		{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Prefix: "p"}}},
+	} {
+		var decoder rpc.Decoder
+		payload := encodeMessage(t, request)
+		require.Zero(t, testing.AllocsPerRun(10, func() {
+			message, _ := decoder.DecodeCopy(payload)
+			decoder.Recycle(message)
+		}), "%T", request.Body)
+	}
 }

@@ -57,7 +57,7 @@ func (d *Decoder) TryDecodeGet(payload []byte, policy *FramePolicy) *wire.Messag
 	message, body := spare.message, spare.message.GetGet()
 	message.CallId, message.TimeoutMilliseconds, message.MayBeLost = callID, uint32(timeout), mayBeLost == 1
 	body.Bucket, body.Key, body.Account = bucket, key, account
-	*spare, d.latest = decodedMessage{}, decodedMessage{message, buffer}
+	*spare, d.latest = decodedMessage{}, decodedMessage{message: message, buffer: buffer}
 	return message
 }
 
