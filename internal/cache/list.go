@@ -23,7 +23,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 		return
 	}
 	prefix := keys.Encode(body.Bucket, body.Prefix)
-	w.startPagedRead(r, method.List.Wrap(body), pagePlan{
+	w.startPage(r, method.List.GetRequestTarget(body), keys.EstimatePageBytes(body), pagePlan{
 		listing:  objectListing{copyRequest(body)},
 		scan:     &wire.Scan{Prefix: prefix, Delimiter: []byte(body.Delimiter), SummaryOnly: body.SummaryOnly},
 		startKey: startKey, endKey: keys.GetPrefixEnd(prefix), maxItems: body.MaxKeys, routingHash: keys.Hash(prefix),

@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/method"
 )
 
 const (
@@ -56,6 +57,10 @@ type pagePlan struct {
 // would usually be older than max_position, and a scan costs far more than the round trip that it would save.
 type pagedRead struct {
 	read
+	pageProgress
+}
+
+type pageProgress struct {
 	plan pagePlan
 	// resumeKey is the lowest record that items does not cover.
 	resumeKey []byte
@@ -78,13 +83,18 @@ type pageReply struct {
 
 // startPagedRead answers r, whose request is message, with the page of plan.
 func (w *worker) startPagedRead(r request, message *wire.Message, plan pagePlan) {
-	target := r.method.GetTarget(message)
+	w.startPage(r, r.method.GetTarget(message), r.method.EstimateReplyBytes(message), plan)
+}
+
+// startPage is startPagedRead without a message.
+func (w *worker) startPage(r request, target method.Target, replyBytes int, plan pagePlan) {
 	account := w.hashAccount(target.Account, target.Bucket)
-	if !w.acceptRequest(&r, account, 0, 2*r.method.EstimateReplyBytes(message)) { // The reply is a second copy.
+	if !w.acceptRequest(&r, account, 0, 2*replyBytes) { // The reply is a second copy.
 		return
 	}
 	maxItems := min(cmp.Or(int(plan.maxItems), keys.MaxListKeys), keys.MaxListKeys)
-	p := &pagedRead{plan: plan}
+	p := w.pagePool.take()
+	p.plan = plan
 	cost := admission.GetPageCost(maxItems)
 	if plan.isFiltered {
 		cost = admission.GetPageCost(keys.MaxListKeys)
@@ -219,5 +229,9 @@ func (r *pageReplier) SendWithin(reply *wire.Message, delay time.Duration) {
 	}
 }
 
-// recycle implements task. A page is rare enough to be left to the garbage collector.
-func (p *pagedRead) recycle() { p.items, p.candidate = nil, candidate{} }
+// recycle implements task.
+func (p *pagedRead) recycle() {
+	p.pageProgress, p.readAttempt = pageProgress{}, readAttempt{}
+	p.key, p.scan, p.lastInheritedTag = nil, nil, routing.Tag{}
+	p.worker.pagePool.put(p, 0)
+}

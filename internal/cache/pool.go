@@ -8,7 +8,7 @@ import (
 
 const (
 	// poolCount is the number of pools of a worker, which divide Config.PoolBytes.
-	poolCount = 6
+	poolCount = 7
 	// maxPooledBufferBytes is the largest value or body for which a pooled item keeps its buffer.
 	maxPooledBufferBytes = 2 << 10
 	// prefetchDistance is how many items before their use a pool or a batch prefetches them.

@@ -43,6 +43,7 @@ type worker struct {
 
 	getPool   pool[get]
 	writePool pool[write]
+	pagePool  pool[pagedRead]
 	replies   replyMessages
 	// members is from the cell's controller, and shared with the other workers.
 	members []*wire.Node
@@ -73,7 +74,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 	w.fetcher = newFetcher(w, config)
 	w.admitter = newAdmitter(loop, config, &w.fetcher.local)
 	w.writer = newWriter(loop, w.router, &w.load, config)
-	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
+	w.getPool, w.writePool, w.pagePool = newPool[get](config), newPool[write](config), newPool[pagedRead](config)
 	w.replies.initialize()
 	w.registerHandlers()
 	return w
