@@ -262,6 +262,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Differing `--witness-lease` values gave stale reads](bugs/differing-leases.md)
 - [Stores used up their own disk reserve](bugs/disk-reserve.md)
 - [The new limits took distance and pauses for queues](bugs/distance-counts-as-queue.md)
+- [A distant controller was always asked last](bugs/distant-controller-is-asked-last.md)
 - [Two more paths deleted the last copy of a lost write](bugs/diverged-replica-deleted.md)
 - [A drain released stores whose votes a migrated range still needed](bugs/drain-ends-before-migration.md)
 - [`drain` ended too early or too late](bugs/drain-ends-early-or-late.md)
@@ -342,6 +343,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The gateway stored bytes that it had not verified](bugs/gateway-unverified-payload.md)
 - [A delayed write of a killed gateway upgrade replaced an acknowledged part](bugs/gateway-upgrade-delayed-write.md)
 - [A get was shed with the fetch that it had joined](bugs/get-is-shed-with-joined-fetch.md)
+- [No get succeeded over slow links](bugs/gets-fail-over-slow-links.md)
 - [The Go client delayed or refused calls without need](bugs/go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bugs/grpc-errors.md)
 - [The controller repeated an impossible hand-off without end](bugs/hand-off-to-unreachable-store.md)
@@ -397,6 +399,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Go clients bypassed a working proxy when one cell was lost](bugs/lost-cell-bypasses-proxy.md)
 - [A lost home cell failed the keys of healthy cells](bugs/lost-home-cell-fails-healthy-keys.md)
 - [A maintenance counted a stopping cache as the cell's remaining one](bugs/maintenance-counts-stopping-cache.md)
+- [An admitted maintenance could stop a range](bugs/maintenance-stops-serving-range.md)
 - [A real bad sector was a crash loop](bugs/medium-error-crash-loop.md)
 - [A merge hid the last copy of a lost write](bugs/merge-hides-last-copy.md)
 - [Two merges undid each other for ever](bugs/merges-cut-and-copy-for-ever.md)
@@ -533,6 +536,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A restart made a range forget that it had skipped a voter](bugs/skip-forgotten.md)
 - [A silent voter was skipped without proof](bugs/skip-without-proof.md)
 - [Repeated skips could use up a range's terms](bugs/skips-use-up-terms.md)
+- [Slow disks kept a range without a leader for minutes](bugs/slow-disks-restart-elections.md)
 - [Messages between nodes took stores past their memory](bugs/slow-follower-exceeds-memory.md)
 - [A slow follower made each merge freeze a range and abort](bugs/slow-follower-freezes-merges.md)
 - [Slow position holders kept a range without a leader](bugs/slow-holders-keep-range-leaderless.md)
@@ -558,6 +562,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A store that lost most of its CPU time kept its ranges](bugs/starved-store-keeps-its-ranges.md)
 - [`status` and `remove` misreported a wait for a store](bugs/status-and-remove-during-a-wait.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bugs/status-calls-dead-range-healthy.md)
+- [The state of a range contradicted its writes](bugs/status-contradicts-writes.md)
 - [`status` showed a healthy cell that took no put](bugs/status-hides-full-disk.md)
 - [`status` hid the lost majority of a range in the last step of a move](bugs/status-misses-old-voters.md)
 - [`status` counted no unavailable range while one waited for a voter](bugs/status-misses-waiting-range.md)

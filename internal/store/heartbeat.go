@@ -51,6 +51,7 @@ func (h *heartbeatExchange) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst boo
 	report.HasDivergedReplica, report.Health = h.reporter.hasDivergedReplica, h.monitor.NewReport(h.peers.IsRetained)
 	report.Health.HasFlappingWitnessLinks = h.announcer.HasFlappingLinks()
 	report.PositionHolderIds, report.IsDiskProven = h.recovery.ListHolderIDs(), h.recovery.IsDiskProven()
+	report.PreviousHolderIds = h.recovery.ListPreviousHolderIDs()
 	report.SilentHolderIds, report.LaggingStoreIds = h.recovery.ListSilentHolderIDs(), h.listLaggingStoreIDs()
 	h.metrics.holders.Set(float64(len(report.PositionHolderIds)))
 	h.metrics.silentHolders.Set(float64(len(report.SilentHolderIds)))

@@ -2,12 +2,15 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -141,10 +144,110 @@ func TestRangeThatServesThroughStoresCutOffFromTheControllerIsListedAsServing(t 
 			s.RunFor(8 * time.Second)
 			require.True(t, s.takesWrite(leftKey))
 			require.True(t, s.isListedAsServing(leftKey))
+			require.Contains(t, fmt.Sprint(s.getCellStatus(1).StoreFaults), voters[cutOffIndexes[0]].Name+" counts as down")
 
 			cutPower(voters[:2])
 			s.RunFor(4 * time.Second)
 			require.False(t, s.isListedAsServing(leftKey))
 		})
 	}
+}
+
+func TestControllerLeavesAStoreThatDoesNotReachAnother(t *testing.T) {
+	s, voters := newScenarioWithDistantRange(t)
+	s.interceptors = nil
+	previous := s.getControllerStore()
+	s.setLinkPartition(previous, voters[0], true)
+	s.RunFor(15 * time.Second)
+	successor := s.getControllerStore()
+	require.NotEqual(t, previous, successor)
+	s.RunFor(member.DefaultDeadTimeout)
+	require.Equal(t, successor, s.getControllerStore())
+	for _, status := range s.getCellStatus(1).Nodes {
+		require.True(t, status.IsUp, status.Name)
+	}
+}
+
+func TestMaintenanceKeepsAVoterOrAWitnessOfEachSystemRange(t *testing.T) {
+	s := newScenario(t, simulation.Options{WitnessCount: 6})
+	s.interceptors = nil
+	witnesses := s.GetNodes(1, simulation.RoleWitness)
+	for _, witness := range witnesses[:3] {
+		require.True(t, slices.ContainsFunc(s.getSystemRoute().Range.RecoveryWitnesses, func(m *wire.Member) bool { return m.Address == witness.Address }))
+	}
+	s.requireSuccess(s.startReconfiguration(s.getRoute(leftKey), &wire.Reconfigure{Witnesses: getMembers(witnesses[3:])}, callTimeout))
+	for _, witness := range witnesses[:3] {
+		cutPower(s.startMaintenance(forMachine(witness.Machine)))
+	}
+	s.requireRefusal(forMachine(s.GetNodes(1, simulation.RoleStore)[2].Machine), "all of its witnesses")
+}
+
+func TestMaintenanceKeepsAMajorityOfAMoveThatTheControllerHasNotOrdered(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 5})
+	leader, _, _ := s.getReplicas(leftKey)
+	spare := s.getSpareStores(leftKey)
+	s.holdSnapshotChunks(spare[0])
+	s.startMove(leftKey, leader, spare[0], spare[1])
+	s.RunFor(settleDelay)
+	s.startMaintenance(forMachine(spare[0].Machine))
+	s.requireRefusal(forMachine(spare[1].Machine), "may be moving")
+}
+
+// Neither fault has lasted long enough to change the store's state.
+func TestMaintenanceIsRefusedBesideAStoreThatHasJustFailed(t *testing.T) {
+	t.Parallel()
+	for name, fail := range map[string]func(s *scenario, store *node){
+		"stalled disk": func(s *scenario, store *node) {
+			store.Process.SetWorkStalled(true)
+			s.putValue(leftKey)
+			s.RunFor(1500 * time.Millisecond)
+		},
+		"power loss in a maintenance": func(s *scenario, store *node) {
+			cutPower(s.startMaintenance(forMachine(store.Machine)))
+			s.sendMaintenance(&zephyrv1.MaintenanceRequest{Machine: store.Machine})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			s.interceptors = nil
+			_, first, second := s.getReplicas(leftKey)
+			fail(s, first)
+			s.requireRefusal(forMachine(second.Machine), "a majority of its voters")
+			first.Kill()
+		})
+	}
+}
+
+// The dead holder makes the stores give up their holders, which they cannot finish beside two maintenances.
+func TestMaintenanceKeepsThePreviousHoldersOfAStore(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 6})
+	_, follower, _ := s.getReplicas(leftKey)
+	spare := s.getSpareStores(leftKey)
+	spare[0].CutPower()
+	s.RunFor(member.DefaultDeadTimeout - 5*time.Second)
+	for _, store := range spare[1:] {
+		cutPower(s.startMaintenance(forMachine(store.Machine)))
+	}
+	s.waitUntil("the stores give up their holders", func() bool {
+		return !slices.ContainsFunc(s.GetNodes(1, simulation.RoleStore)[:3], func(store *node) bool { return len(store.ListPositionHolders()) > 0 })
+	})
+	s.RunFor(time.Second)
+	s.requireRefusal(forMachine(follower.Machine), "position holders")
+}
+
+func TestKnownBugCellServesNoGetWhileAllItsLinksAreVerySlow(t *testing.T) {
+	require.Zero(t, newScenario(t, simulation.Options{}).countGetsOverSlowLinks(900*time.Millisecond, 4))
+}
+
+func TestKnownBugRangeIsListedAsUnavailableWhileTheControllerReachesNoneOfItsVoters(t *testing.T) {
+	s, voters := newScenarioWithDistantRange(t)
+	s.interceptors = nil
+	for _, other := range s.getSpareStores(leftKey) {
+		for _, voter := range voters {
+			s.setLinkPartition(other, voter, true)
+		}
+	}
+	s.RunFor(20 * time.Second)
+	require.True(t, s.takesWrite(leftKey))
+	require.False(t, s.isListedAsServing(leftKey))
 }

@@ -4,7 +4,7 @@ func init() { mutants = append(mutants, maintenanceMutants...) }
 
 // maintenanceMutants remove the rules of "zephyr maintenance".
 var maintenanceMutants = []mutant{
-	{"maintenance-ignores-another", scenariosPackage, replace("control/controller", "(!n.isInMaintenance && !n.isStopPending || k.isStopped(id))", "(!n.isStopPending || k.isStopped(id))")},
+	{"maintenance-ignores-another", scenariosPackage, replace("control/controller", "(!n.mayHaveStopped && !n.isStopPending || k.isStopped(id))", "(!n.isStopPending || k.isStopped(id))")},
 	{"maintenance-ignores-lag", scenariosPackage, replace("control/controller", "!slices.Contains(k.laggingIDs, id)", "true")},
 	{"maintenance-ignores-voters", scenariosPackage, replace("control/controller", "case health.IsUnavailable || health.IsWaitingForVoter:", "case health.IsAtRisk:")},
 	{"maintenance-ignores-witnesses", scenariosPackage, replace("control/controller", "len(listMissing(r.Witnesses)) < routing.WitnessQuorum", "0 < routing.WitnessQuorum")},

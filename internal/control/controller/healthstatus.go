@@ -55,6 +55,10 @@ func (t *livenessTracker) describeHealth(n *node) (descriptions []string) {
 	case n.verdict.IsFlapping:
 		descriptions = append(descriptions, fmt.Sprintf("%s hands off its ranges, because %s. Check the network.", n.getName(), describeFlapping(n)))
 	}
+	if linkedIDs := t.members.listLinkedStores(n); len(linkedIDs) > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("%s counts as down because the controller on %s does not reach it, although %s does. Check the network.",
+			n.getName(), t.members.getName(t.cell.term.Host), t.members.find(linkedIDs[0]).getName()))
+	}
 	for _, id := range n.verdict.UnreachableStoreIDs {
 		if other := t.members.find(id); other != nil && id > n.Id {
 			descriptions = append(descriptions, fmt.Sprintf(

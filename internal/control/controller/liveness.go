@@ -45,6 +45,8 @@ type node struct {
 	// During repairHold, which outlasts a maintenance, silence does not cost the node its ID or its ranges.
 	repairHold      delay
 	isInMaintenance bool
+	// mayHaveStopped means that a maintenance has covered the node since its last heartbeat.
+	mayHaveStopped bool
 	// isUnverified means that the node has joined in this term, and has not answered a ping yet.
 	isUnverified bool
 
@@ -91,7 +93,7 @@ type node struct {
 	isRepairDelayed bool
 	zoneRecovery    delay
 	// These are from the last report.
-	holderIDs, silentHolderIDs, laggingStoreIDs []uint32
+	holderIDs, previousHolderIDs, silentHolderIDs, laggingStoreIDs []uint32
 	// sentMembershipVersion is that of the last HeartbeatResponse.store_addresses.
 	sentMembershipVersion uint64
 	// lastActiveAt is when the store last reported a change.
@@ -119,7 +121,7 @@ func (n *node) recordHeartbeat(conn event.Conn, now time.Duration) {
 	if n.isStore() && n.hasConnected && n.conn != conn {
 		n.catchUpEndsAt = now + catchUpDelay
 	}
-	n.conn, n.lastSeenAt, n.hasConnected = conn, now, true
+	n.conn, n.lastSeenAt, n.hasConnected, n.mayHaveStopped = conn, now, true, n.isInMaintenance
 }
 
 func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
@@ -133,6 +135,7 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	n.spaceFault.update(report.IsDiskFull, now)
 	n.recordHealth(report.Health, now)
 	n.holderIDs, n.silentHolderIDs, n.laggingStoreIDs = report.PositionHolderIds, report.SilentHolderIds, report.LaggingStoreIds
+	n.previousHolderIDs = report.PreviousHolderIds
 	n.reserveBytes, n.hasDivergedReplica = report.DiskReserveBytes, report.HasDivergedReplica
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
@@ -251,7 +254,7 @@ func (t *livenessTracker) haveAllStoresReported() bool {
 func (m *membership) summarize() (stores, witnesses []placement.Node) {
 	for _, n := range m.nodes {
 		summary := placement.Node{
-			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
+			ID: n.Id, Address: n.Node.Address, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.getPlacementState(),
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
 			CPUCount: n.load.cpuCount, StealPercent: n.load.stealPercent, IsSaturated: n.load.isSaturated,
 			IsOverloadLasting: n.load.isOverloadLasting, IsOverloadChronic: n.load.isOverloadChronic,
@@ -263,6 +266,8 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 		}
 		summary.Holders = slices.DeleteFunc(slices.Clone(n.holderIDs), func(id uint32) bool { return m.find(id) == nil })
 		summary.SilentHolders, summary.RetiredHolderCount = n.silentHolderIDs, len(n.holderIDs)-len(summary.Holders)
+		summary.PreviousHolders = slices.DeleteFunc(slices.Clone(n.previousHolderIDs), func(id uint32) bool { return m.find(id) == nil })
+		summary.RetiredPreviousHolderCount = len(n.previousHolderIDs) - len(summary.PreviousHolders)
 		if n.isStore() {
 			stores = append(stores, summary)
 		} else {

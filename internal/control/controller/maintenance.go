@@ -165,6 +165,7 @@ func (s *maintenanceSet) save() {
 func (s *maintenanceSet) applyWindows() {
 	for _, n := range s.cell.members.nodes {
 		s.cell.liveness.updateRepairDelay(n)
+		n.mayHaveStopped = n.mayHaveStopped || n.isInMaintenance
 	}
 	s.cell.caches.publishCell()
 }

@@ -246,6 +246,9 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		if left := t.findLeftOfLostBoundary(d); left != nil {
 			summary.OriginalID = left.NextRangeId
 		}
+		for _, witness := range d.RecoveryWitnesses {
+			summary.RecoveryWitnesses = append(summary.RecoveryWitnesses, witness.Address)
+		}
 		summarizeReports(summary, record.route, t.cell.members.find, t.cell.foreignProbes)
 	}
 	if operation := record.operation; operation != nil {

@@ -29,6 +29,9 @@ func summarizeReports(summary *placement.Range, route *wire.Route, findNode func
 	isJoint := slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool { return replica.Role == wire.ReplicaRole_REPLICA_ROLE_OUTGOING })
 	for _, replica := range d.Replicas {
 		id := replica.Store.GetId()
+		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
+			summary.Learners = append(summary.Learners, id)
+		}
 		if replica.IsAbsent {
 			summary.AbsentStores = append(summary.AbsentStores, id)
 		}

@@ -47,12 +47,16 @@ func (k *stopCheck) findObstacle() string {
 	isAvailableAfter := func(id uint32) bool { return k.isAvailable(id) && !k.isStopped(id) }
 	losesHolders := func(id uint32) bool {
 		n := c.members.find(id)
-		return n != nil && slices.ContainsFunc(n.holderIDs, k.isStopped) && 2*n.countAvailableHolders(isAvailableAfter) <= len(n.holderIDs)
+		return n != nil && (slices.ContainsFunc(n.previousHolderIDs, k.isStopped) ||
+			slices.ContainsFunc(n.holderIDs, k.isStopped) && 2*n.countAvailableHolders(isAvailableAfter) <= len(n.holderIDs))
+	}
+	losesWitnesses := func(r *placement.Range) bool {
+		return k.topology.LacksRecoveryWitnesses(r, isAvailableAfter) && !k.topology.LacksRecoveryWitnesses(r, k.isStopped)
 	}
 	for _, summary := range c.ranges.summaries {
 		hasStoppedMember := slices.ContainsFunc(slices.Concat(summary.Stores, summary.OldStores, summary.Witnesses), k.isStopped)
 		shortage := k.findShortage(summary, isAvailableAfter)
-		if shortage != "" && (hasStoppedMember || slices.ContainsFunc(summary.Stores, losesHolders) || k.findShortage(summary, k.isAvailable) == "") {
+		if shortage != "" && (hasStoppedMember || slices.ContainsFunc(summary.Stores, losesHolders) || losesWitnesses(summary) || k.findShortage(summary, k.isAvailable) == "") {
 			return fmt.Sprintf("without %s, range %d would lack %s", formatScope(k.scope), summary.ID, shortage)
 		}
 		if hasStoppedMember && len(summary.OldStores) > 0 {
@@ -74,10 +78,11 @@ func (k *stopCheck) isStopped(id uint32) bool {
 	return n != nil && isInScope(n.Node, k.scope)
 }
 
-// isAvailable reports whether the node works, has caught up, and is neither in maintenance nor about to stop, unless it is in the scope.
+// isAvailable reports whether the node works and has caught up. Outside the scope it must also not be about to stop, and must have
+// been heard since its last maintenance. A stall or a silent stop takes seconds to change the node's state.
 func (k *stopCheck) isAvailable(id uint32) bool {
 	n := k.cell.members.find(id)
-	return n != nil && n.isWorking() && !slices.Contains(k.laggingIDs, id) && (!n.isInMaintenance && !n.isStopPending || k.isStopped(id))
+	return n != nil && n.isWorking() && !n.diskFault.isActive && !slices.Contains(k.laggingIDs, id) && (!n.mayHaveStopped && !n.isStopPending || k.isStopped(id))
 }
 
 // findShortage returns the quorum that r lacks if it has only the nodes for which isAvailable holds, or "".
@@ -90,15 +95,20 @@ func (k *stopCheck) findShortage(r *placement.Range, isAvailable func(id uint32)
 	switch health := k.topology.AssessRange(r, len(r.Stores), isAvailable); {
 	case len(r.Witnesses) > 0 && len(r.Witnesses)-len(listMissing(r.Witnesses)) < routing.WitnessQuorum:
 		return describe("two of its witnesses", r.Witnesses)
+	case !health.IsUnavailable && health.IsWaitingForVoter && k.topology.LacksRecoveryWitnesses(r, isAvailable):
+		return describe("both a voter and all of its witnesses", r.Stores)
 	case health.IsUnavailable || health.IsWaitingForVoter:
 		return describe("a majority of its voters", r.Stores)
 	case health.IsDisconnected:
 		return "a voter that reaches a majority, because a link between the others is down"
 	case health.UnprotectedStore != 0:
 		n := k.cell.members.find(health.UnprotectedStore)
-		return describe("both a voter and three of the position holders of "+n.getName(), n.holderIDs)
+		return describe("both a voter and three of the position holders of "+n.getName(), slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.holderIDs, n.previousHolderIDs)))))
 	case r.IsCopying && r.Target != nil && 2*len(listMissing(r.Target.Stores)) > len(r.Target.Stores):
 		return describe("a majority of the voters to which it is moving", r.Target.Stores)
+	case r.Target == nil && len(r.Learners) > 0 && 2*len(listMissing(slices.Concat(r.Stores, r.Learners))) > len(r.Stores):
+		// An earlier controller has ordered the move, so any of these may be among the new voters.
+		return describe("a majority of the voters to which it may be moving", slices.Concat(r.Stores, r.Learners))
 	}
 	return ""
 }

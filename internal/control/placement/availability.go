@@ -66,7 +66,7 @@ func (t *Topology) AssessRange(r *Range, replicationFactor int, isWorking func(i
 	}
 	// An entry that no witness has needs every counted voter.
 	requiredCount := getQuorumSize(len(r.Stores))
-	if len(r.Witnesses) > 0 && countWorking(r.Witnesses) == 0 {
+	if len(r.Witnesses) > 0 && countWorking(r.Witnesses) == 0 || t.LacksRecoveryWitnesses(r, isWorking) {
 		requiredCount = max(requiredCount, len(counted))
 	}
 	health := Health{
@@ -83,6 +83,13 @@ func (t *Topology) AssessRange(r *Range, replicationFactor int, isWorking func(i
 		health.IsDisconnected, health.UnprotectedStore = t.findLeadershipObstacle(r, counted, requiredCount, isWorking)
 	}
 	return health
+}
+
+// LacksRecoveryWitnesses reports whether r is a system range none of whose witnesses works.
+func (t *Topology) LacksRecoveryWitnesses(r *Range, isWorking func(id uint32) bool) bool {
+	return len(r.RecoveryWitnesses) > 0 && !slices.ContainsFunc(t.witnesses.all, func(n *node) bool {
+		return slices.Contains(r.RecoveryWitnesses, n.Address) && isWorking(n.ID)
+	})
 }
 
 // AssessPresentRange is AssessRange without a supposed stop. A range can then serve through stores that only the controller
@@ -146,13 +153,17 @@ func (n *Node) mayReach(id uint32) bool {
 
 // canProtect is the controller's view of recovery.HolderTally.HasQuorum. It holds for a store without holders.
 func (n *Node) canProtect(isWorking func(id uint32) bool) bool {
+	return n.reachesQuorumOf(n.Holders, n.RetiredHolderCount, isWorking) && n.reachesQuorumOf(n.PreviousHolders, n.RetiredPreviousHolderCount, isWorking)
+}
+
+func (n *Node) reachesQuorumOf(holders []uint32, retiredCount int, isWorking func(id uint32) bool) bool {
 	answeringCount := 0
-	for _, id := range n.Holders {
+	for _, id := range holders {
 		if isWorking(id) && !slices.Contains(n.SilentHolders, id) && n.mayReach(id) {
 			answeringCount++
 		}
 	}
-	return answeringCount == len(n.Holders) || 2*answeringCount > len(n.Holders)+n.RetiredHolderCount
+	return answeringCount == len(holders) || 2*answeringCount > len(holders)+retiredCount
 }
 
 func (t *Topology) isWorking(id uint32) bool { return t.getNode(id).State >= Draining }
@@ -164,7 +175,7 @@ func (t *Topology) listIndirectlyCriticalDomains(r *Range) (critical []Domain) {
 	}
 	var candidates []int
 	for _, id := range r.Stores {
-		for _, member := range append([]uint32{id}, t.getNode(id).Holders...) {
+		for _, member := range slices.Concat([]uint32{id}, t.getNode(id).Holders, t.getNode(id).PreviousHolders) {
 			if n := t.getNode(member); n.machineIndex != 0 && t.zoneCount > 1 {
 				candidates = append(candidates, n.machineIndex, n.zoneIndex)
 			} else if n.machineIndex != 0 && t.machineCount > 1 {

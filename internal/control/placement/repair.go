@@ -16,7 +16,9 @@ func (p *planner) repairReplicas() {
 	achievableConflicts := p.sumConflicts(limits, p.extendMembers(&p.stores, p.ReplicationFactor, nil, func(*node) float64 { return 0 }))
 	for _, r := range p.Ranges {
 		switch leader := p.getNode(r.Leader); {
-		case !p.isAvailable(r) || !p.hasQuorum(r):
+		case !p.isAvailable(r):
+		case p.tryMoveController(r):
+		case !p.hasQuorum(r):
 		case leader.IsUnreachableFromCaches && leader.State < Draining: // It would receive no request for a move.
 			p.handOffRange(r)
 		case len(r.Stores) != p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
@@ -38,6 +40,26 @@ func (p *planner) repairReplicas() {
 	for _, r := range conflicting {
 		p.diversifyRange(r)
 	}
+}
+
+// tryMoveController passes the cell's system range to a voter with a link to each store that only its leader does not reach.
+// Such a store would otherwise count as dead.
+func (p *planner) tryMoveController(r *Range) bool {
+	if !r.IsSystem || r.IsRoot {
+		return false
+	}
+	isMissedBy := func(id uint32) bool {
+		return slices.ContainsFunc(p.stores.all, func(store *node) bool { return !store.mayReach(id) })
+	}
+	if !isMissedBy(r.Leader) {
+		return false
+	}
+	candidates := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return isMissedBy(id) || len(p.getNode(id).UnreachableStores) > 0 })
+	successor := p.pickLeader(r, candidates)
+	if successor != 0 {
+		p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: successor})
+	}
+	return successor != 0
 }
 
 func (p *planner) needsHandOff(r *Range) bool {

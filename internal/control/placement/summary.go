@@ -30,6 +30,7 @@ func (s State) String() string { return [...]string{"dead", "suspect", "draining
 type Node struct {
 	ID            uint32
 	Machine, Zone string
+	Address       string
 	State         State
 	// IsDeparted marks a Dead node that has lost its ID and is expected back under another. It only
 	// keeps its machine and zone in the topology.
@@ -65,6 +66,9 @@ type Node struct {
 	// RetiredHolderCount counts its other holders.
 	Holders, SilentHolders []uint32
 	RetiredHolderCount     int
+	// These are the same for the holders that the store still needs during a change of them.
+	PreviousHolders            []uint32
+	RetiredPreviousHolderCount int
 }
 
 // Load is what one range costs. Rates are per second, and the size is that of one replica.
@@ -110,6 +114,10 @@ type Range struct {
 
 	// IsLeaderUnconfirmed means that the store Leader does not itself report that it leads.
 	IsLeaderUnconfirmed bool
+	// Learners holds the stores that are receiving the range.
+	Learners []uint32
+	// RecoveryWitnesses holds the addresses to which a system range announces its entries.
+	RecoveryWitnesses []string
 	// Followers holds the other voters that report Leader as their leader.
 	Followers []uint32
 	// StoppedStores holds the stores whose replica takes no part in the range. Without a confirmed

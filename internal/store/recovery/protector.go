@@ -100,8 +100,13 @@ func (p *protector) HasHolders() bool { return len(p.current) > 0 && (p.isDiskPr
 func (p *protector) ListHolders() []*wire.Member { return listMembers(p.listHolders()) }
 
 // ListHolderIDs returns those of the current holders.
-func (p *protector) ListHolderIDs() (ids []uint32) {
-	for _, h := range p.current {
+func (p *protector) ListHolderIDs() []uint32 { return listIDs(p.current) }
+
+// ListPreviousHolderIDs returns those of the holders that a change of holders still needs.
+func (p *protector) ListPreviousHolderIDs() []uint32 { return listIDs(p.previous) }
+
+func listIDs(holders []*holder) (ids []uint32) {
+	for _, h := range holders {
 		ids = append(ids, h.member.Id)
 	}
 	return ids

@@ -2447,6 +2447,8 @@ type StoreReport struct {
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping        bool     `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	PositionHolderIds []uint32 `protobuf:"varint,170,rep,packed,name=position_holder_ids,json=positionHolderIds,proto3" json:"position_holder_ids,omitempty"`
+	// During a change of its position holders, the store needs a quorum of these too.
+	PreviousHolderIds []uint32 `protobuf:"varint,173,rep,packed,name=previous_holder_ids,json=previousHolderIds,proto3" json:"previous_holder_ids,omitempty"`
 	// The current and previous position holders that do not answer.
 	SilentHolderIds []uint32 `protobuf:"varint,172,rep,packed,name=silent_holder_ids,json=silentHolderIds,proto3" json:"silent_holder_ids,omitempty"`
 	// The store is known to have forgotten no protected vote or acknowledgement.
@@ -2614,6 +2616,13 @@ func (x *StoreReport) GetIsStopping() bool {
 func (x *StoreReport) GetPositionHolderIds() []uint32 {
 	if x != nil {
 		return x.PositionHolderIds
+	}
+	return nil
+}
+
+func (x *StoreReport) GetPreviousHolderIds() []uint32 {
+	if x != nil {
+		return x.PreviousHolderIds
 	}
 	return nil
 }
@@ -5522,7 +5531,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe8\v\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x99\f\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -5539,7 +5548,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rsteal_percent\x18f \x01(\rR\fstealPercent\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\x12/\n" +
-	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12+\n" +
+	"\x13position_holder_ids\x18\xaa\x01 \x03(\rR\x11positionHolderIds\x12/\n" +
+	"\x13previous_holder_ids\x18\xad\x01 \x03(\rR\x11previousHolderIds\x12+\n" +
 	"\x11silent_holder_ids\x18\xac\x01 \x03(\rR\x0fsilentHolderIds\x12%\n" +
 	"\x0eis_disk_proven\x18\xab\x01 \x01(\bR\fisDiskProven\x12#\n" +
 	"\ris_recovering\x18\n" +
