@@ -36,6 +36,8 @@ Concurrent restores that refused each other left their open spans, which counted
 A restore now first opens a span without a key as its claim, checks, and closes that claim if it refuses.
 
 **Cost.** The search needs every range, and lasts for good in an upgraded or restored cluster. It reads at least one page per range and keyspace, and all of a bucket whose keys interleave with more restored ones than it has pages.
+In a cluster of 1.3 million objects in 20,000 buckets on 4 shared cores, one run each, restoring 100 objects took 0.5 s instead of 0.14 s with the flag, and 100,000 took 2.3 s instead of 0.5 s.
+A store of version 4 knows no keyspace of histories, which had made every bucket's restore time out there. Such a range now counts as having none.
 Recording a range's last version at its upgrade could spare it for later buckets, and is not built. A restore makes up to four more log entries. A range with a collector rewrites its descriptor record once a minute.
 Scripts that restore a bucket beside collectors need the flag.
 
@@ -43,6 +45,6 @@ Scripts that restore a bucket beside collectors need the flag.
 
 **Tests.** `TestBucketRestoreFindsTheCopiesThatOtherClustersHaveMade`, `TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord`, `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestRefusedBucketRestoreDoesNotCountAsACopy`,
 `TestBucketRestoreThatHasLostItsClaimChecksAgain`, `TestBulkLoadsDoNotTrustTheMissingRecordsOfAnEarlierRelease`, `TestBucketRestoreFindsACopyWhoseBackupHasNoRecord`,
-`TestLastOfTwoConcurrentRestoresWithoutARecordFails`, `TestRestoredClusterRestoresABucketThatSharesNoBytes`, `TestSearchFindsExactlyTheBucketsWithAKeyAndItsLocation`,
+`TestBucketRestoreSearchesStoresOfVersion4`, `TestLastOfTwoConcurrentRestoresWithoutARecordFails`, `TestRestoredClusterRestoresABucketThatSharesNoBytes`, `TestSearchFindsExactlyTheBucketsWithAKeyAndItsLocation`,
 `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
 `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

@@ -86,6 +86,19 @@ func TestBulkLoadsDoNotTrustTheMissingRecordsOfAnEarlierRelease(t *testing.T) {
 	other.requireRefusal(restore, "the same bytes as bucket preview")
 }
 
+func TestBucketRestoreSearchesStoresOfVersion4(t *testing.T) {
+	t.Parallel()
+	previousPath, err := release.Build(t.Context(), clusterversion.V4, t.TempDir())
+	require.NoError(t, err)
+	cluster, url := startCluster(t, localcluster.Options{Binary: previousPath, Caches: 1}), "file://"+t.TempDir()
+	restore := "restore --bucket clips --confirm-bytes-kept --from " + url
+	cluster.runCommandLines("split m/k", "put clips/a --location blob", "put preview/a --location blob", "backup --to "+url, "delete clips/a")
+	cluster.requireRefusal(restore, "the same bytes as bucket preview")
+	cluster.runCommandLines("delete preview/a --enqueue-previous", restore)
+	cluster.requireKeys("a")
+	require.Empty(t, cluster.listGarbageLocations())
+}
+
 // startClusterWithUnknownCopy returns an empty cluster, and two backups with the same location: one of clips, and one of
 // preview, whose cluster has lost the record that it is a copy.
 func startClusterWithUnknownCopy(t *testing.T) (_ *testCluster, directory, copyDirectory string) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -184,9 +185,24 @@ func (l *Loader) readPage(ctx context.Context, span storage.Span, previous *wire
 	page := previous
 	err := l.retry(ctx, &span.Start, func() (err error) {
 		page, err = l.prepareImport(ctx, &wire.PrepareImport{Key: span.Start, ReadBounds: [][]byte{span.Start, span.End}}, page)
+		if getCode(err) == wire.Code_CODE_RANGE_MISMATCH && string(span.Start) >= keys.History.Start {
+			if page = l.findVersion4Page(ctx, span.Start); page != nil {
+				return nil
+			}
+		}
 		return err
 	})
 	return page, err
+}
+
+// findVersion4Page returns an empty page from start on if its range has version 4, whose stores may not know that keyspace, and otherwise nil.
+func (l *Loader) findVersion4Page(ctx context.Context, start []byte) *wire.ImportTarget {
+	target, err := l.prepareImport(ctx, &wire.PrepareImport{Key: keys.GetOwnerKey(start)}, nil)
+	if err != nil || clusterversion.GetRangeVersion(target.Range) >= clusterversion.V5 {
+		return nil
+	}
+	end := keys.FindKeyspace(start).GetBound(target.SpanEnd)
+	return &wire.ImportTarget{Range: target.Range, Stores: target.Stores, SpanEnd: end, ReadEnd: end}
 }
 
 // retry repeats attempt until it has failed for l.Timeout without advancing *resumeKey.
