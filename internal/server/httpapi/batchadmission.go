@@ -96,7 +96,7 @@ func (a *batchAdmission) divideOperations(operations []batchOperation) (demands 
 		key := uint64(work.Account)<<32 | uint64(work.Lane)<<8 | uint64(work.Class)
 		number := partNumbers.Get(key)
 		if number == 0 {
-			demands = append(demands, demand{work: work, lease: a.ticket.lease})
+			demands = append(demands, demand{work: work, lease: a.ticket.lease, ownsConnection: a.ticket.ownsConnection})
 			number = len(demands)
 			partNumbers.Set(key, number)
 		}

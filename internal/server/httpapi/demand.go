@@ -31,6 +31,9 @@ type demand struct {
 	operationCount int
 	// hasSeveralAccounts is set for a Batch whose operations may not all have the account of work.
 	hasSeveralAccounts bool
+	// ownsConnection is set for a call over HTTP/1.1. It holds most of its memory already, and the queue does not bound that.
+	// So it never waits for more, or the waiting calls of many connections would keep each other from starting.
+	ownsConnection bool
 }
 
 // getFlowKey tells the accounts and kinds of calls apart.

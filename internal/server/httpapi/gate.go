@@ -112,6 +112,9 @@ func (g *gate) tryOffer(conn *connection, d demand, call unary.Call, refusal *un
 
 // isConnectionFull reports whether the connection of d may lack memory for it, whatever its account.
 func (g *gate) isConnectionFull(d *demand) bool {
+	if d.ownsConnection {
+		return false
+	}
 	freeBytes, isUncontended := d.lease.TryReserveUncontended(0)
 	return !isUncontended && freeBytes-g.marginBytes <= d.inputBytes+d.replyBytes
 }
@@ -141,12 +144,16 @@ func (g *gate) tryStart(t *ticket) admission.Verdict {
 	case isActive && g.activeCount.Load() >= maxActiveCount:
 		return admission.ResourceFull
 	case t.waitsApart && t.conn.hasUnreadBytes(t.getFlowKey(), g.maxUnreadBytes),
-		!g.limits.HasCredit(t.work) || !t.hasConnectionShare(t.memory) || !g.memory.TryAcquire(t.memory):
+		!g.limits.HasCredit(t.work) || !t.ownsConnection && !t.hasConnectionShare(t.memory) || !g.memory.TryAcquire(t.memory):
 		return admission.FlowBlocked
-	case t.inputBytes+t.replyBytes > 0 && !t.lease.TryReserve(t.inputBytes+t.replyBytes):
+	case t.inputBytes+t.replyBytes == 0 || t.lease.TryReserve(t.inputBytes+t.replyBytes):
+	case t.ownsConnection:
+		t.replyBytes = 0 // The call asks for them itself, and is refused without them.
+	default:
 		g.memory.Release(t.memory)
 		return admission.FlowBlocked
-	case isActive:
+	}
+	if isActive {
 		g.activeCount.Add(1)
 	}
 	t.reservedInputBytes.Store(int32(t.inputBytes))

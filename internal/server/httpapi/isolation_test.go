@@ -149,6 +149,9 @@ func (s *bubbleServer) startCall(path, body string, outcomes *outcomeCounts) {
 	conn := &connection{gate: s.gate, lease: cmp.Or(s.sharedLease, s.clients.NewPeerLease()), isEstablished: true}
 	request := httptest.NewRequestWithContext(context.WithValue(context.Background(), connectionKey{}, conn), http.MethodPost, path, strings.NewReader(body))
 	request.Header.Set("Content-Type", "application/json")
+	if s.sharedLease != nil {
+		request.ProtoMajor = 2
+	}
 	if s.timeoutMilliseconds != "" {
 		request.Header.Set("Connect-Timeout-Ms", s.timeoutMilliseconds)
 	}
@@ -343,4 +346,23 @@ func TestKnownBugCallsOfManyAccountsFillTheGateBeforeTheyStall(t *testing.T) {
 	}
 	require.Zero(t, countHealthyRefusals(20), "control: the calls stall before they fill the gate")
 	require.Positive(t, countHealthyRefusals(400))
+}
+
+// Idle connections hold three quarters of the budget, and the calls of a burst the rest.
+func TestBurstOverManyConnectionsLeavesNoCallWaitingForMemory(t *testing.T) {
+	const callCount = smallestBudgetBytes / 4 / requestBytes
+	runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
+		connections := s.clients.NewPeerLease()
+		connections.Reserve(smallestBudgetBytes / 4 * 3)
+		defer connections.Release(smallestBudgetBytes / 4 * 3)
+		var burst, quiet outcomeCounts
+		s.gate.activeCount.Add(maxActiveCount)
+		for range callCount {
+			s.startCall(putPath, `{"bucket":"burst","key":"a"}`, &burst)
+		}
+		s.gate.activeCount.Add(-maxActiveCount)
+		time.Sleep(2 * admission.SweepInterval)
+		s.startCall(putPath, `{"bucket":"quiet","key":"a"}`, &quiet)
+		require.Equal(t, map[string]int{"ok": 1}, quiet.counts)
+	})
 }

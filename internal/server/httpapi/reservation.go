@@ -134,6 +134,7 @@ func (r *reservation) waitForAdmission(path string, message []byte, isJSON bool)
 	}
 	d := callShapes[path].estimateDemand(message, isJSON, heldBytes)
 	d.assignFlow(r.conn, true)
+	d.ownsConnection = !r.sharesConnection
 	if d.waitingBytes = 0; !r.isOversized { // r has them.
 		d.lease = r.lease
 	}

@@ -74,7 +74,7 @@ func TestRequestBeyondTheBudgetIsRefused(t *testing.T) {
 	runWithEachHandler(t, func(t *testing.T, startLimitedServer startFunc) {
 		address, _ := startLimitedServer(budget.Config{CapacityBytes: 512 << 10, MaxConnectionCount: 10, StallTimeout: time.Hour})
 		for procedure, test := range map[string]struct{ body, expected string }{
-			zephyrv1connect.MetadataServiceListProcedure: {"{}", overloadMessage}, // It has waited for the memory of its reply.
+			zephyrv1connect.MetadataServiceListProcedure: {"{}", memoryRefusalMessage},
 			zephyrv1connect.MetadataServicePutProcedure:  {"{" + strings.Repeat(" ", 64<<10) + "}", memoryRefusalMessage},
 		} {
 			status, content := postJSON(t, address, procedure, test.body)
