@@ -578,6 +578,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A versioned write during a restore lost a version](bugs/versioned-write-during-restore.md)
 - [`versions import` accepted a key's versions in the wrong order](bugs/versions-import-wrong-order.md)
 - [Replicas disagreed about the versions of an earlier build](bugs/versions-without-bounds.md)
+- [The waiting calls of many HTTP/1.1 connections kept each other from starting](bugs/waiting-calls-block-each-other.md)
 - [Calls for an unavailable cell make a proxy refuse those for healthy cells](bugs/waiting-calls-fill-gate.md)
 - [One operation for an unavailable range makes later batches fail as a whole](bugs/waiting-operation-holds-batch-memory.md)
 - [Listings of an unavailable range fail those of healthy ranges](bugs/waiting-pages-hold-memory.md)

@@ -27,6 +27,8 @@ const (
 	// Requests that wait for the memory of their reply take whatever becomes free. So each must leave the headroom of a large
 	// one to gets and plain writes. Their backlog must leave more, or it would take the memory of its own replies.
 	acceptanceHeadroomBytes = budget.LargeRequestBytes + 2*keys.MaxObjectBytes
+	// Fewer than minBacklogCount waiting requests fit in that headroom, so one may wait although the memory is short.
+	minBacklogCount = 128
 	// pageSampleCount is the inverse weight of a page in admitter.meanPageBytes.
 	pageSampleCount = 16
 )

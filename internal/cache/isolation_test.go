@@ -282,3 +282,16 @@ func TestPagesBeyondTheCostOfStalledWorkReturnTheirMemory(t *testing.T) {
 	require.Empty(t, conn.sent)
 	require.Less(t, clients.GetUsage().UsedBytes, keys.MaxObjectBytes)
 }
+
+func TestPageWaitsForMemoryThatAnotherConnectionHolds(t *testing.T) {
+	const capacityBytes, heldBytes = 16 << 20, 16<<20 - 100<<10
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	clients := budget.New(budget.Config{CapacityBytes: capacityBytes})
+	conn, other := &leasedConn{lease: clients.NewPeerLease()}, clients.NewPeerLease()
+	other.Reserve(heldBytes)
+	callID := h.sendOn(conn, memoryRequests["list"]("quiet", "a"))
+	h.world.RunFor(maxQueueTime / 2)
+	other.Release(heldBytes)
+	require.Empty(t, h.collectErrors(conn, callID))
+}

@@ -108,14 +108,14 @@ func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWat
 // needs beyond operationBytes. It needs replyBytes only once it has been admitted, and waits for them.
 func (w *worker) acceptRequest(r *request, account uint32, dataBytes, replyBytes int) bool {
 	r.memory.Holder, r.replyBytes = admission.Holder{Account: account, Class: r.class}, int32(replyBytes)
-	switch {
+	switch needsHeadroom := replyBytes > 0 && w.admitter.queue.Len() >= minBacklogCount; {
 	case w.isStopping:
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
-	case replyBytes == 0 && w.memory.TryReserve(r.client, &r.memory, operationBytes+dataBytes),
-		replyBytes > 0 && w.tryReserveWithHeadroom(r.client, &r.memory, operationBytes+dataBytes, acceptanceHeadroomBytes):
+	case !needsHeadroom && w.memory.TryReserve(r.client, &r.memory, operationBytes+dataBytes),
+		needsHeadroom && w.tryReserveWithHeadroom(r.client, &r.memory, operationBytes+dataBytes, acceptanceHeadroomBytes):
 		return true
 	default:
 		w.sendReply(*r, w.refuse(shedByMemory), 0)

@@ -23,8 +23,10 @@ At 60% of the full rate, two survivors get 92,000 requests per second and loop. 
 and the loops are saturated. The slowest get then took 105 ms at 0.9% steal, and 1.6 and 2.3 s with refusals at 6.3%. No client has an affinity while one cache reads its disk for over 5% of its misses, as for about 15 s after a start.
 The packet budget does not help in time, because short iterations keep the checks punctual.
 
-A client that holds its calls for 1.5 ms whenever their mean latency exceeds 8 ms might save a tenth. Three CPUs could not reproduce the saturation, so that is unmeasured and not in the code.
-`TestKnownBugOneColdSurvivorLeavesTheCallsOfBothUnbatched` shows the small packets.
+A client now holds its calls for 1.5 ms on all connections of a cell that has lost a cache, if a survivor makes an offer. In a simulation of one client with 1,430 calls per second, that raises the requests per packet from 1.22 to 1.87, against 2.86 with an affinity. So it saves a third of the packets, and
+removes three fifths of the difference. Whether that ends the saturation is unmeasured, because three CPUs could not reproduce it. `TestSurvivorsGetBatchesAlthoughOneIsCold` shows the gain, and `TestKnownBugOneColdSurvivorLeavesBothWithSmallerBatches` the rest.
+
+Two designs would close the gap, and were rejected on paper. A wait of 3 ms exceeds `MaxBatchDelay`. An affinity for the cold cache would cost it a third of its hits while its misses read the disk, and it has no rate to balance by.
 
 Two smaller misses remain. The slowest write after a pause took 442 to 631 ms, against a target of 600. A get of a key with a write in flight can wait 900 ms for its fetch from the paused leader, although the election ends after 450.
 

@@ -81,6 +81,9 @@ func NewQueue[T any](maxCost int, maxWait time.Duration, shed func(item T, wait 
 // IsEmpty reports whether nothing waits.
 func (q *Queue[T]) IsEmpty() bool { return q.itemCount == 0 }
 
+// Len returns the number of waiting items.
+func (q *Queue[T]) Len() int { return q.itemCount }
+
 // GetCost returns the total cost of the waiting work.
 func (q *Queue[T]) GetCost() int { return q.cost }
 
@@ -100,7 +103,7 @@ func (q *Queue[T]) GetBacklog(work Work) Backlog {
 	switch a, f := q.findWork(work); {
 	case f == nil:
 		return BacklogEmpty
-	case f.maxCost > 0 && f.cost >= f.maxCost || q.cost >= q.maxCost && q.rounds[work.Class].isHeavy(a, f):
+	case f.maxCost > 0 && f.cost >= f.maxCost || q.cost >= q.maxCost && q.rounds[work.Class].isAmongHeaviest(a, f):
 		return BacklogFull
 	default:
 		return BacklogWaiting
@@ -141,6 +144,7 @@ func (q *Queue[T]) Push(work Work, item T, now time.Duration) {
 	f.addItem(work.Cost)
 	a.addItem(work.Cost)
 	r.addItem(work.Cost)
+	r.heaviestCost = max(r.heaviestCost, a.cost)
 	q.cost += work.Cost
 	q.itemCount++
 }

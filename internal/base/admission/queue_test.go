@@ -191,3 +191,18 @@ func TestEarlyDeadlineIsFoundBehindOtherWork(t *testing.T) {
 	require.True(t, q.hasDeadlineBefore(2*time.Second))
 	require.False(t, q.hasDeadlineBefore(time.Second))
 }
+
+func TestFullQueueRefusesOnlyTheHeaviestAccountsOnArrival(t *testing.T) {
+	const floodAccount, quietAccount, maxCost = 1, 2, 1000
+	q := NewQueue(maxCost, MaxStandingWait, func(int, time.Duration) {})
+	newWork := func(account uint32) Work {
+		return Work{Account: account, Class: ClassForeground, Cost: 1, Deadline: time.Second}
+	}
+	for index := range uint32(maxCost / 2) {
+		q.Push(newWork(floodAccount), 0, 0)
+		q.Push(newWork(quietAccount+index), 0, 0)
+	}
+	q.Push(newWork(quietAccount), 0, 0)
+	require.Equal(t, BacklogFull, q.GetBacklog(newWork(floodAccount)))
+	require.Equal(t, BacklogWaiting, q.GetBacklog(newWork(quietAccount)))
+}

@@ -22,6 +22,8 @@ type round[T any] struct {
 	newAccounts, oldAccounts, blockedNewAccounts, blockedOldAccounts list[account[T]]
 	// accountCount counts the accounts that are not empty.
 	accountCount int
+	// heaviestCost is the highest cost of an account since the last sweep.
+	heaviestCost int
 	// leadCost is what newAccounts have started beyond oldAccounts, from 0 to maxLeadCost.
 	leadCost   int
 	turnSerial uint64
@@ -54,6 +56,11 @@ func (r *round[T]) isOldAccountNext() bool {
 // isHeavy reports whether f is a large part of an account that is a large part of r.
 func (r *round[T]) isHeavy(a *account[T], f *flow[T]) bool {
 	return a.isHeavyPartOf(&r.backlog, r.accountCount) && f.isHeavyPartOf(&a.backlog, a.flowCount)
+}
+
+// isAmongHeaviest reports whether a full queue would shed work of f. Beside hundreds of accounts with one item each, two items are heavy.
+func (r *round[T]) isAmongHeaviest(a *account[T], f *flow[T]) bool {
+	return 2*a.cost >= r.heaviestCost && r.isHeavy(a, f)
 }
 
 // serveRound returns false if the resource is full.

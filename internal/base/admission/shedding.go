@@ -50,6 +50,7 @@ func (q *Queue[T]) removeExcess(now time.Duration) {
 			}
 			heaviestCost = max(heaviestCost, a.cost)
 		}
+		r.heaviestCost = heaviestCost
 		for level := heaviestCost; level > 0 && q.cost > q.maxCost; {
 			level = level * 3 / 4
 			for a := range r.iterateAccounts() {

@@ -35,7 +35,9 @@ type affinityOffer struct {
 // journal/colocation.md has the measurements.
 type affinity struct {
 	// order has the caches that were usable at decidedAt. It is empty without an affinity.
-	order        []*cacheConn
+	order []*cacheConn
+	// survivors has the usable caches of a loaded cell that has lost one. They get batches even if one offers no affinity.
+	survivors    []*cacheConn
 	decidedAt    time.Duration
 	requestCount int
 	// requestRate is a moving average, per second.
@@ -73,6 +75,9 @@ func (a *affinity) markCaches(hasAffinity bool) {
 	for _, cache := range a.order {
 		cache.batch.hasAffinity = hasAffinity
 	}
+	for _, cache := range a.survivors {
+		cache.batch.isSurvivor = hasAffinity
+	}
 }
 
 // findCache returns the first healthy cache with a replica for o and no flood, or nil. It prefers one with a held batch,
@@ -92,7 +97,7 @@ func (a *affinity) findCache(o *Operation, now time.Duration) (first *cacheConn)
 	return first
 }
 
-// chooseAffinity returns the next value of a.order.
+// chooseAffinity sets a.survivors, and returns the next value of a.order.
 func (r *router) chooseAffinity(a *affinity, listed []string) []*cacheConn {
 	now, random := r.loop.Now(), r.loop.Rand()
 	var usable []*cacheConn
@@ -107,6 +112,10 @@ func (r *router) chooseAffinity(a *affinity, listed []string) []*cacheConn {
 	minRate := float64(minAffinityRate)
 	if len(a.order) > 0 {
 		minRate = minRate * 3 / 4
+	}
+	isLoaded := func(cache *cacheConn) bool { return cache.hasCurrentOffer() && cache.offer.requestRate != 0 }
+	if a.survivors = nil; len(usable) < len(listed) && a.requestRate >= minRate && slices.ContainsFunc(usable, isLoaded) {
+		a.survivors = usable
 	}
 	lacksOffer := func(cache *cacheConn) bool {
 		return !cache.hasCurrentOffer() || float64(cache.offer.requestRate) < maxShareDivisor*a.requestRate

@@ -95,22 +95,30 @@ func TestClientsWithAffinityBalanceUnequallyLoadedCaches(t *testing.T) {
 
 // The survivors of a node's failure have the CPU for its load only if that arrives in batches. A cache whose store has a cold
 // block cache makes no offer. See journal/bugs/paused-node-delays-gets.md.
-func TestKnownBugOneColdSurvivorLeavesTheCallsOfBothUnbatched(t *testing.T) {
-	const offer, gap, maxUnbatchedSize = 90_000, 700 * time.Microsecond, 1.5
-	getBatchSize := func(secondOffer uint32) float64 {
-		f := newFixture(t, Config{})
-		f.offerAffinity(map[string]uint32{"a": offer, "b": secondOffer, "c": offer})
-		f.measureLargestShare(gap, 10*time.Second)
-		f.caches["c"].Pause()
-		f.runLoad(1000, gap, func(index int) { f.startGet("clips", index) })
-		packets := map[receivedRequest]bool{}
-		for _, request := range f.received {
-			packets[receivedRequest{cache: request.cache, arrivedAt: request.arrivedAt}] = true
-		}
-		return float64(len(f.received)) / float64(len(packets))
+func TestKnownBugOneColdSurvivorLeavesBothWithSmallerBatches(t *testing.T) {
+	require.Less(t, measureBatchSizeOfSurvivors(t, 0), 0.8*measureBatchSizeOfSurvivors(t, survivorOffer))
+}
+
+func TestSurvivorsGetBatchesAlthoughOneIsCold(t *testing.T) {
+	require.Greater(t, measureBatchSizeOfSurvivors(t, survivorOffer), 2.25)
+	require.Greater(t, measureBatchSizeOfSurvivors(t, 0), 1.7)
+}
+
+const survivorOffer = 90_000
+
+// measureBatchSizeOfSurvivors returns the requests per packet after one of three caches has paused.
+func measureBatchSizeOfSurvivors(t *testing.T, secondOffer uint32) float64 {
+	const gap = 700 * time.Microsecond
+	f := newFixture(t, Config{})
+	f.offerAffinity(map[string]uint32{"a": survivorOffer, "b": secondOffer, "c": survivorOffer})
+	f.measureLargestShare(gap, 10*time.Second)
+	f.caches["c"].Pause()
+	f.runLoad(1000, gap, func(index int) { f.startGet("clips", index) })
+	packets := map[receivedRequest]bool{}
+	for _, request := range f.received {
+		packets[receivedRequest{cache: request.cache, arrivedAt: request.arrivedAt}] = true
 	}
-	require.Greater(t, getBatchSize(offer), 1.5*maxUnbatchedSize, "control: both survivors offer affinity")
-	require.Less(t, getBatchSize(0), maxUnbatchedSize)
+	return float64(len(f.received)) / float64(len(packets))
 }
 
 func TestAffinityOutlastsAFloodOfAllStores(t *testing.T) {

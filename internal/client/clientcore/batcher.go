@@ -53,8 +53,8 @@ type batch struct {
 	lastSubmitAt time.Duration
 	// meanGap is in units of the busy gap at each arrival, so a rising delay does not make a connection busy by itself.
 	meanGap float64
-	// hasAffinity is set while the cache is in affinity.order.
-	hasAffinity bool
+	// These are set while the cache is in affinity.order, and in affinity.survivors.
+	hasAffinity, isSurvivor bool
 }
 
 // submit sends o to cache, now or within maxDelay. outstandingCount includes o.
@@ -79,11 +79,11 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 // recordArrival returns how long a request to cache may be held, which is 0 unless the connection is busy.
 func (b *batcher) recordArrival(cache *cacheConn) time.Duration {
 	state, delay := &cache.batch, min(batching.MinClientDelay, b.maxDelay)
-	if cache.offer.requestRate != 0 {
+	if cache.offer.requestRate != 0 || state.isSurvivor {
 		delay = min(batching.AffinityClientDelay, b.maxDelay)
 	}
 	now, busyGap := b.loop.Now(), busyGapFactor*delay
-	if !state.hasAffinity {
+	if !state.hasAffinity && !state.isSurvivor {
 		busyGap = min(busyGap, maxBusyGap)
 	}
 	if state.lastSubmitAt == 0 {

@@ -146,7 +146,7 @@ func (g *Group) tryStall(o *Operation) bool {
 	}
 	g.accountMutex.Lock()
 	defer g.accountMutex.Unlock()
-	return o.slot.IsStalled || g.accounts.TryStall(&o.slot, o.cell, o.slot.Cost)
+	return g.accounts.TryStall(&o.slot, o.cell, o.slot.Cost) // Its share may have shrunk since an earlier attempt.
 }
 
 func (g *Group) releaseSlot(o *Operation) {

@@ -14,7 +14,7 @@ const (
 	// times its own size. As the budget fills, the largest holders and the largest requests are
 	// therefore refused first, and one connection gets at most a third.
 	heldFactor, requestFactor = 2, 4
-	// A request of at least LargeRequestBytes needs headroomFactor times its size instead, but only 1/headroomDivisor
+	// LargeRequestBytes is the size from which a request needs headroomFactor times its size instead, but only 1/headroomDivisor
 	// of the capacity beyond smallBudgetBytes. Pages wait for their memory, so a backlog of them would take all of it, and gets
 	// would be refused. Smaller requests are exempt, because each HTTP request starts with the same reservation.
 	LargeRequestBytes                                 = 128 << 10
