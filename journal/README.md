@@ -118,6 +118,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Routing state in a large fleet](fleet-routing.md)
 - [A simulated fleet](fleet-simulation.md)
 - [Packets, peers and timers in the shapes of real fleets](fleet-shapes.md)
+- [Fleet tests that depended on their seed](fleet-seeds.md)
 - [The packet budget](packet-budget.md)
 - [Commits that slow down without a queue](slow-commits.md)
 - [Machines that their hosts slow down](slow-hosts.md)

@@ -45,3 +45,15 @@ Pages reach that limit sooner, because each holds 0.5 MiB. They therefore return
 A fix would have to tell such calls apart on arrival. A cache could name the bounds of a silent range in its refusal, and the client and the gate could then look up each key. That adds a lookup to every call while a range is down, and a field to the protocol. It was not built.
 
 A store is unchanged. Its writes in flight were already divided by range, each of which takes at most what it leaves free, and its accounts take turns in its queues.
+
+## A second look at the strict run
+
+The strict form of the containment check ran four more times on four saturated CPUs of a shared host, and 25, 2, 2 and 7 quiet calls failed. Its failures led to three changes, each with a deterministic test. The runs scatter too much to show what each gains.
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| A quiet batch was refused on arrival at the gate. | By reading: a full queue refused every account with half of the mean backlog. Beside hundreds of accounts with one call each, two calls are that much. | It also needs half of the largest backlog (`TestFullQueueRefusesOnlyTheHeaviestAccountsOnArrival`). The last two runs had no such refusal. |
+| A quiet listing was refused for a cache's memory without a wait. | By reading: [the headroom for gets](bugs/write-flood-of-many-accounts.md) applied to every page. | It applies from 128 waiting requests on (`TestPageWaitsForMemoryThatAnotherConnectionHolds`). |
+| The Go client had no free slot. | A stalled call kept its slot until its deadline, however full the budget had become. | Each further attempt tests its share (`TestStalledCallsGiveWayToLaterOnesOfOtherAccounts`). It came after those runs. |
+
+The strict form cannot be made independent of the machine's speed. Its 1,100 callers of the unavailable range have an account each, and share a client with 750 slots. Most of their gets *succeed*, from the caches. Once a starved machine takes a second for each, those running calls fill the client, and each account holds exactly what a quiet one asks for. One traced refusal at a cache showed the same at the gate: 78 accounts held 4.8 MiB of running calls, beside 2.4 MiB of stalled ones, of 7.5 MiB.

@@ -44,6 +44,7 @@ func TestKnownBugColdStartOfSmallMachinesFailsCalls(t *testing.T) {
 		config.ProxyAddress = host.Address()
 		f.startClient(process, config)
 	}
-	assert.Positive(t, f.runPeriod("the cold start", 8*time.Second).failureCount)
-	assert.Zero(t, f.runPeriod("after the cold start", 3*time.Second).failureCount)
+	failureCount := f.runPeriod("the cold start", 8*time.Second).failureCount
+	assert.Positive(t, failureCount)
+	assert.Less(t, f.runPeriod("after the cold start", 3*time.Second).failureCount, failureCount/20, "the bug lasts for up to 14 s, but fades")
 }

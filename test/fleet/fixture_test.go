@@ -47,6 +47,8 @@ type fleetConfig struct {
 	isOpenLoop bool
 	// hasSharedWitnesses puts each witness on the machine of its zone's cache, which then has two loops instead of four.
 	hasSharedWitnesses bool
+	// seedOffset is added to the flag.
+	seedOffset uint64
 }
 
 // fleet is open-loop clients, and cells of three caches, one per zone.
@@ -99,7 +101,7 @@ func (p period) getPercentile(percent int) time.Duration {
 
 // newFleet returns a fleet whose caches are ready and have never had a client.
 func newFleet(t *testing.T, config fleetConfig) *fleet {
-	f := &fleet{fleetConfig: config, t: t, world: simloop.NewWorld(*seed)}
+	f := &fleet{fleetConfig: config, t: t, world: simloop.NewWorld(*seed + config.seedOffset)}
 	f.world.SetLatency(simloop.Interval{Min: 700 * time.Microsecond, Max: 1300 * time.Microsecond})
 	directory := routing.NewSpanMap()
 	for rangeIndex := range f.rangeCount {

@@ -68,6 +68,8 @@ type shape struct {
 	hasProxies, hasSharedWitnesses  bool
 	// divisor, unless it is 0, replaces shapeDivisor.
 	divisor int
+	// seedOffset is that of fleetConfig.
+	seedOffset uint64
 }
 
 var (
@@ -82,7 +84,7 @@ func startShape(t *testing.T, s shape) (f *fleet, hosts []*simloop.Process) {
 	s.cacheMachine.MaxDatagramWait = *maxDatagramWait
 	f = newFleet(t, fleetConfig{
 		cellCount: 1, clientCount: s.clientCount / divisor, rangeCount: 12, machine: slowDownMachine(s.cacheMachine, divisor), isOpenLoop: true,
-		hasSharedWitnesses: s.hasSharedWitnesses,
+		hasSharedWitnesses: s.hasSharedWitnesses, seedOffset: s.seedOffset,
 	})
 	f.world.EnableDatagrams(simloop.DatagramFaults{})
 	const warmUpRateDivisor = 10 // The handshakes of a cold start are the subject of other tests.
@@ -113,15 +115,23 @@ func (f *fleet) startProxy(process *simloop.Process) {
 	process.Listen(rpc.Serve(started.Handlers()[0]))
 }
 
-// assertSteadyService asserts that the fleet serves its arrivals for three seconds, and that slow replies add little load.
+const steadySeconds, maxRateError = 3, 0.06
+
+// assertSteadyService is assertService for a fleet that has no backlog left.
 func (f *fleet) assertSteadyService(name string) period {
-	const seconds = 3
-	p := f.runPeriod(name, seconds*time.Second)
+	p := f.assertService(name)
+	assert.LessOrEqual(f.t, float64(p.successCount), (1+maxRateError)*steadySeconds*float64(f.rate), name)
+	return p
+}
+
+// assertService asserts that the fleet serves its arrivals for steadySeconds, and that slow replies add little load.
+func (f *fleet) assertService(name string) period {
+	p := f.runPeriod(name, steadySeconds*time.Second)
 	operationCount := float64(p.successCount + p.failureCount)
 	f.t.Logf("%s: the caches receive %.3f attempts and %.3f pings per operation", name,
 		float64(p.attemptCount)/operationCount, float64(p.pingCount)/operationCount)
 	assert.Zero(f.t, p.failureCount, name)
-	assert.InEpsilon(f.t, seconds*f.rate, p.successCount, 0.06, name)
+	assert.GreaterOrEqual(f.t, float64(p.successCount), (1-maxRateError)*steadySeconds*float64(f.rate), name)
 	assert.Less(f.t, float64(p.attemptCount+p.pingCount)/operationCount, 1+maxExtraLoad, name)
 	return p
 }
@@ -131,9 +141,7 @@ func TestShapesAreServedWithoutErrorsOrExtraLoad(t *testing.T) {
 	for name, s := range map[string]shape{
 		"one client per machine": {cacheMachine: largeSharedMachine, rate: cellRate, machineCount: 125, clientCount: 125},
 		"direct clients":         directShape,
-		// Each has 1,200 requests per second, for 25 cells together.
-		"5000 front ends": {cacheMachine: largeSharedMachine, rate: cellRate, machineCount: 5000, clientCount: 5000},
-		"small caches":    {cacheMachine: smallSharedMachine, rate: 30_000, machineCount: 492, clientCount: 492},
+		"small caches":           {cacheMachine: smallSharedMachine, rate: 30_000, machineCount: 492, clientCount: 492},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -141,6 +149,15 @@ func TestShapesAreServedWithoutErrorsOrExtraLoad(t *testing.T) {
 			f.assertSteadyService(t.Name())
 		})
 	}
+}
+
+// Each has 1,200 requests per second, for 25 cells together. The send interval oscillates with a period of about 3 s, so the
+// backlog that a period inherits depends on its phase. The latency bounds that backlog instead.
+func TestTenfoldLoadOf5000FrontEndsFailsNoCall(t *testing.T) {
+	t.Parallel()
+	f, _ := startShape(t, shape{cacheMachine: largeSharedMachine, rate: cellRate, machineCount: 5000, clientCount: 5000})
+	assert.Zero(t, f.period.failureCount, "at the onset")
+	assert.Less(t, f.assertService(t.Name()).getPercentile(99), time.Second)
 }
 
 // A send interval that follows only the clients' own waits lets the caches' calls queue. At this size that doubles the
