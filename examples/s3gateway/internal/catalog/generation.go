@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -117,7 +118,12 @@ func (c *Catalog) excludeOtherCopies(ctx context.Context) (fenced []*client.Obje
 		if err != nil {
 			return nil, err
 		}
-		if err := c.replaceGeneration(ctx, generation.Version); !errors.Is(err, client.ErrFailedPrecondition) {
+		err = c.replaceGeneration(ctx, generation.Version)
+		if blobstore.IsDiskFull(err) || errors.Is(err, client.ErrResourceExhausted) { // No conflict could show an answer to the fence.
+			_, verificationErr := c.verifyDirectory(ctx)
+			return nil, cmp.Or(verificationErr, err)
+		}
+		if !errors.Is(err, client.ErrFailedPrecondition) {
 			return fenced, err
 		}
 	}

@@ -161,6 +161,19 @@ func TestRunningGatewayChangesNothingOnceItsDirectoryIsStale(t *testing.T) {
 	f.requireExactBlobs()
 }
 
+func TestClaimThatLacksSpaceStillNoticesAGatewayOnTheOriginal(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "body")
+	claimant := f.copyDirectory().openCatalog(interceptedMetadata{beforeCall: func(request any) error {
+		if put, isPut := request.(client.PutRequest); isPut && put.Key == "generation" {
+			require.NoError(t, f.gatewayCatalogs[0].AnswerFence(t.Context()))
+			return syscall.ENOSPC
+		}
+		return nil
+	}})
+	require.ErrorIs(t, claimant.ClaimDirectory(t.Context()), catalog.ErrStaleDirectory)
+}
+
 // The gateway on the original answers no fence, like one that is paused. Each of the two PUTs is interrupted
 // before each of its metadata calls by the other, and then continues or crashes.
 func TestOneOfEqualCopiesStaysCurrentAndHasEveryObject(t *testing.T) {
