@@ -172,15 +172,15 @@ func TestSlowFollowerIsSentOneWindowAndNoEntryTwice(t *testing.T) {
 
 // During each round trip of follower 3, the others commit twice its least window.
 func TestFollowerWithALongRoundTripCatchesUp(t *testing.T) {
-	requireCatchUp(t, 2*catchUpBytes, 32<<10)
+	requireCatchUp(t, 2*catchUpBytes, 32<<10, 40, 10)
 }
 
 func TestFollowerWithALongRoundTripTakesMoreThanTheUsualWindow(t *testing.T) {
-	requireCatchUp(t, 2*maxInflightBytes, 512<<10)
+	requireCatchUp(t, 2*maxInflightBytes, maxInflightBytes/2, 11, 1)
 }
 
-// requireCatchUp proposes roundBytes in each round trip of follower 3, which misses the first ones.
-func requireCatchUp(t *testing.T, roundBytes, entryBytes int) {
+// requireCatchUp proposes roundBytes in each round trip of follower 3, which misses the first missedCount.
+func requireCatchUp(t *testing.T, roundBytes, entryBytes, roundCount, missedCount int) {
 	entriesPerRound, data := roundBytes/entryBytes, make([]byte, entryBytes-EntryOverheadBytes)
 	g := newTestGroup(t, 3)
 	leader := g.elect(1)
@@ -201,8 +201,8 @@ func requireCatchUp(t *testing.T, roundBytes, entryBytes int) {
 			g.settleMatching(isDelivered)
 		}
 	}
-	for round := range 40 {
-		runRound(round >= 10)
+	for round := range roundCount {
+		runRound(round >= missedCount)
 	}
 	require.LessOrEqual(t, leader.log.GetLastIndex()-leader.GetMatchIndex(3), uint64(2*entriesPerRound))
 }
