@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 
+	"github.com/zeebo/xxh3"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/readpath"
@@ -26,6 +28,7 @@ type readServer struct {
 func newReadServer(shared *resources, readIndexBatcher *readIndexBatcher, applier *applier, load *loadMonitor) *readServer {
 	s := &readServer{resources: shared, readIndexBatcher: readIndexBatcher, applier: applier, load: load}
 	memoryBytes := s.config.MemoryBytes
+	s.machine.SeedPassIDs(xxh3.HashString(s.self.Address) + uint64(s.loop.WallTime().UnixNano()))
 	s.source = readpath.NewSource(readpath.Config{
 		Loop: s.loop, Engine: s.engine, Machine: s.machine, WorkerCount: s.config.WorkerCount,
 		MaxLookupBytes: getMaxLookupBytes(memoryBytes), MaxPageBytes: getMaxPageBytes(memoryBytes), PageCacheBytes: getPageCacheBytes(memoryBytes),

@@ -3,6 +3,7 @@ package apply
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -220,6 +221,38 @@ func TestGarbageListingChecksAKeyBeyondTheReadLimitInSeveralPages(t *testing.T) 
 	s.locationChecks.expire(0)
 	s.locationChecks.expire(checkLifetime)
 	require.Empty(t, s.locationChecks.checks)
+}
+
+// Each page may reach another replica, and a further pass runs meanwhile that selects only the older entries.
+func TestPassOverTheGarbageOfALargeKeyUsesNoCheckOfAnotherPass(t *testing.T) {
+	random := rand.New(rand.NewPCG(0, 0))
+	replicas := []*testStore{newStoreWithLargeKey(t), newStoreWithLargeKey(t)}
+	readPage := func(scan *wire.Scan) (itemCount int, isLast bool) {
+		page, err := pickElement(random, replicas...).Scan(scan, []byte(keys.UserEnd), nil, nil)
+		require.NoError(t, err)
+		scan.Queue.StartKey = page.ResumeKey
+		return int(page.ItemCount), bytes.Compare(page.ResumeKey, keys.Garbage.GetBound([]byte(keys.UserEnd))) >= 0
+	}
+	for index, s := range replicas {
+		s.pageLimits.maxOwnerBytes = maxPageReadBytes / 2
+		s.SeedPassIDs(uint64(index) << 32)
+	}
+	for round := range 12 {
+		for _, s := range replicas {
+			command := newCommand(newEnqueuingPut("k", string(formatLocation(round))))
+			command.UnixNanoseconds++
+			s.applyCommand(1, command)
+		}
+		scan, other, totalCount := newGarbageScan(), newGarbageScan(), 0
+		scan.Queue.MaxReplacedUnixNanoseconds, other.Queue.MaxReplacedUnixNanoseconds = math.MaxInt64, testTime.UnixNano()
+		for isDone, isOtherLast := false, false; !isDone; {
+			itemCount, isLast := readPage(scan)
+			if totalCount, isDone = totalCount+itemCount, isLast; !isOtherLast {
+				_, isOtherLast = readPage(other)
+			}
+		}
+		require.Equal(t, round+3, totalCount, "round %d", round)
+	}
 }
 
 // Between two pages, writes pass the enqueued locations among the attachments, and the engine flushes or compacts.

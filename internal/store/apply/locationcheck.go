@@ -19,15 +19,16 @@ import (
 // then stay at the key's entry, and each advances a locationCheck in the memory of the replica that serves it.
 
 const (
-	// A check of maxCheckedLocations takes about 1 MiB.
-	maxLocationChecks, maxCheckedLocations = 4, 32 << 10
+	// The checks of a store share about maxTotalLocations, which take 4 MiB. Each may have half of what the others leave, and
+	// at least minCheckedLocations.
+	maxLocationChecks, maxTotalLocations, minCheckedLocations = 256, 128 << 10, 256
 	// A pass leaves a key after maxCheckSteps pages at one entry, which lets five replicas each read the largest key, or after
 	// a check has had to begin again maxCheckRestarts times.
 	maxCheckSteps, maxCheckRestarts = 8000, 3
 	// checkLifetime starts anew with each step, until the check has ended.
 	checkLifetime = 30 * time.Second
-	// stepCountBytes is the size of the count that follows an entry's key in a position.
-	revisionBytes, stepCountBytes = 8, 2
+	// These are the sizes of the parts of a position's suffix.
+	revisionBytes, stepCountBytes, passIDBytes = 8, 2, 8
 )
 
 // getLocatedSpans returns the spans of the object, the versions and the attachments of owner.
@@ -40,22 +41,32 @@ func getLocatedSpans(owner []byte) []storage.Span {
 	}
 }
 
-// encodeCheckPosition returns the position at the entry with garbageKey after stepCount pages, which is above the last one.
-func encodeCheckPosition(garbageKey []byte, stepCount int) []byte {
-	return binary.BigEndian.AppendUint16(bytes.Clone(garbageKey), uint16(stepCount))
+// checkProgress follows the key of an entry in a position. The zero value is for a position without it.
+type checkProgress struct {
+	// stepCount counts the pages that have ended at the entry, so each position is above the last one.
+	stepCount int
+	// passID selects the checks of this pass. That of another pass may lack entries, or have seen a location that is gone.
+	passID uint64
 }
 
-// decodeCheckPosition is the inverse of encodeCheckPosition, and returns any other position of keys.Garbage as it is.
-func decodeCheckPosition(position []byte) (garbageKey []byte, stepCount int) {
-	if _, suffix := keys.Garbage.DecodeKey(position); len(suffix) == revisionBytes+stepCountBytes {
-		return position[:len(position)-stepCountBytes], int(binary.BigEndian.Uint16(suffix[revisionBytes:]))
+func (p checkProgress) encodePosition(garbageKey []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(bytes.Clone(garbageKey), uint16(p.stepCount)), p.passID)
+}
+
+// decodeCheckPosition is the inverse of encodePosition, and returns any other position of keys.Garbage as it is.
+func decodeCheckPosition(position []byte) (garbageKey []byte, _ checkProgress) {
+	_, suffix := keys.Garbage.DecodeKey(position)
+	if len(suffix) != revisionBytes+stepCountBytes+passIDBytes {
+		return position, checkProgress{}
 	}
-	return position, 0
+	progress := suffix[revisionBytes:]
+	return position[:len(position)-len(progress)], checkProgress{int(binary.BigEndian.Uint16(progress)), binary.BigEndian.Uint64(progress[stepCountBytes:])}
 }
 
 // locationCheck compares some enqueued locations of owner with its records, in steps that each have their own view.
 type locationCheck struct {
-	owner []byte
+	owner  []byte
+	passID uint64
 	// isLive has the hash of each of those locations. It is true if any record below unread has had the location since the first
 	// step, up to the view with mark. hasAllEntries means that the queue had no further entry of owner that was old enough.
 	isLive        map[uint64]bool
@@ -86,8 +97,8 @@ func (c *locationCheck) markLive(hash uint64) {
 	}
 }
 
-// readEntries is the first step. It selects the entries from firstKey on that were enqueued up to maxUnixNanoseconds.
-func (c *locationCheck) readEntries(engine storage.Engine, firstKey []byte, maxUnixNanoseconds int64, budgetBytes *int) error {
+// readEntries is the first step. It selects up to maxCount entries from firstKey on that were enqueued up to maxUnixNanoseconds.
+func (c *locationCheck) readEntries(engine storage.Engine, firstKey []byte, maxUnixNanoseconds int64, maxCount int, budgetBytes *int) error {
 	span := storage.Span{Start: firstKey, End: keys.Garbage.GetBound(slices.Concat(c.owner, []byte{0}))}
 	view, err := engine.NewView(span)
 	if err != nil {
@@ -96,7 +107,7 @@ func (c *locationCheck) readEntries(engine storage.Engine, firstKey []byte, maxU
 	defer view.Close()
 	entries := view.NewIterator(span, storage.IteratorOptions{})
 	key, value := entries.Seek(span.Start)
-	for ; key != nil && *budgetBytes >= 0 && len(c.isLive) < maxCheckedLocations; key, value = entries.Next() {
+	for ; key != nil && *budgetBytes >= 0 && len(c.isLive) < maxCount; key, value = entries.Next() {
 		if removed, replacedAt := keys.DecodeGarbageValue(value); replacedAt.UnixNano() <= maxUnixNanoseconds {
 			c.isLive[xxh3.Hash(keys.GetLocation(removed))] = false
 		}
@@ -143,6 +154,25 @@ func (c *locationCheck) readRecords(engine storage.Engine, budgetBytes *int) err
 type locationChecks struct {
 	mutex  sync.Mutex
 	checks []*locationCheck
+	// lastPassID starts at a value of its own in each store and boot.
+	lastPassID uint64
+}
+
+// makeRoom drops complete checks while all have over half of maxTotalLocations, and returns the limit for a new one. It spares
+// the incomplete ones, because concurrent passes would otherwise keep each other from finishing.
+func (l *locationChecks) makeRoom() (maxLocationCount int) {
+	totalCount := 0
+	for _, c := range l.checks {
+		totalCount += len(c.isLive)
+	}
+	l.checks = slices.DeleteFunc(l.checks, func(c *locationCheck) bool {
+		isDropped := totalCount > maxTotalLocations/2 && len(c.unread) == 0
+		if isDropped {
+			totalCount -= len(c.isLive)
+		}
+		return isDropped
+	})
+	return max((maxTotalLocations-totalCount)/2, minCheckedLocations)
 }
 
 // checkResult is what one page knows about the locations of a large key.
@@ -151,24 +181,26 @@ type checkResult struct {
 	isLive                   map[uint64]bool
 	hasAllEntries, hasFailed bool
 	readBytes                int
+	passID                   uint64
 }
 
-// advance makes one step of a check that covers the entry with garbageKey, whose location has hash. A pass that has just reached the key
-// begins anew, because an earlier check may have seen a location that the key has dropped since.
+// advance makes one step of a check that covers the entry with garbageKey, whose location has hash.
 func (l *locationChecks) advance(e *garbageEncoder, garbageKey []byte, hash uint64) (result checkResult, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	passID := e.progress.passID
 	if !e.isResumed() {
-		l.checks = slices.DeleteFunc(l.checks, func(c *locationCheck) bool { return bytes.Equal(c.owner, e.owner) })
+		l.lastPassID++
+		passID = l.lastPassID
 	}
 	index := slices.IndexFunc(l.checks, func(c *locationCheck) bool {
 		_, isChecked := c.isLive[hash]
-		return isChecked && bytes.Equal(c.owner, e.owner)
+		return isChecked && c.passID == passID && bytes.Equal(c.owner, e.owner)
 	})
 	budgetBytes := e.maxOwnerBytes
-	c := &locationCheck{owner: e.owner, isLive: map[uint64]bool{hash: false}}
+	c := &locationCheck{owner: e.owner, passID: passID, isLive: map[uint64]bool{hash: false}}
 	if index < 0 {
-		err = c.readEntries(e.engine, garbageKey, e.maxReplacedUnixNanoseconds, &budgetBytes)
+		err = c.readEntries(e.engine, garbageKey, e.maxReplacedUnixNanoseconds, l.makeRoom(), &budgetBytes)
 	} else if c, l.checks = l.checks[index], slices.Concat(l.checks[:index], l.checks[index+1:]); !c.hasFailed() {
 		if len(c.unread) > 0 {
 			c.expiresAt = 0
@@ -179,7 +211,7 @@ func (l *locationChecks) advance(e *garbageEncoder, garbageKey []byte, hash uint
 		return result, err
 	}
 	l.checks = append(l.checks[max(0, len(l.checks)+1-maxLocationChecks):], c)
-	result = checkResult{hasAllEntries: c.hasAllEntries, hasFailed: c.hasFailed(), readBytes: e.maxOwnerBytes - budgetBytes}
+	result = checkResult{hasAllEntries: c.hasAllEntries, hasFailed: c.hasFailed(), readBytes: e.maxOwnerBytes - budgetBytes, passID: passID}
 	if len(c.unread) == 0 {
 		result.isLive = maps.Clone(c.isLive)
 	}
@@ -196,4 +228,11 @@ func (l *locationChecks) expire(now time.Duration) {
 		c.expiresAt = cmp.Or(c.expiresAt, now+checkLifetime)
 		return c.expiresAt <= now
 	})
+}
+
+// SeedPassIDs takes a number that is unique to the store and its boot, so that the passes over the garbage that this store begins differ from those of others.
+func (m *StateMachine) SeedPassIDs(seed uint64) {
+	m.locationChecks.mutex.Lock()
+	defer m.locationChecks.mutex.Unlock()
+	m.locationChecks.lastPassID = seed
 }

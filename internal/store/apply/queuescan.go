@@ -29,7 +29,7 @@ func (m *StateMachine) describeQueueScan(selection *wire.GarbageScan) *recordSca
 		encoder := &garbageEncoder{
 			engine: m.engine, checks: &m.locationChecks, scan: scan, maxReplacedUnixNanoseconds: selection.MaxReplacedUnixNanoseconds, maxOwnerBytes: m.pageLimits.maxOwnerBytes,
 		}
-		scan.span.Start, encoder.stepCount = decodeCheckPosition(selection.StartKey)
+		scan.span.Start, encoder.progress = decodeCheckPosition(selection.StartKey)
 		scan.appendItem, scan.encodePosition = encoder.appendEntry, encoder.encodePosition
 	}
 	return scan
@@ -67,9 +67,9 @@ type garbageEncoder struct {
 	// liveLocations is the result of findLiveLocations for owner, if hasLiveLocations is set.
 	liveLocations    []uint64
 	hasLiveLocations bool
-	// Otherwise check is that of owner, or nil. stepCount counts the earlier pages that have ended at the scan's first entry.
+	// Otherwise check is that of owner, or nil. progress is that of the scan's start.
 	check         *checkResult
-	stepCount     int
+	progress      checkProgress
 	entry, object []byte
 }
 
@@ -128,13 +128,13 @@ func (e *garbageEncoder) isLocationFree(garbageKey []byte, hash uint64) bool {
 
 // isResumed reports whether the last page of the pass has ended within a check of e.owner.
 func (e *garbageEncoder) isResumed() bool {
-	return e.stepCount > 0 && bytes.Equal(keys.GetOwnerKey(e.scan.span.Start), e.owner)
+	return e.progress.stepCount > 0 && bytes.Equal(keys.GetOwnerKey(e.scan.span.Start), e.owner)
 }
 
 // countSteps returns how many pages, with this one, have ended at the entry with garbageKey if this one does.
 func (e *garbageEncoder) countSteps(garbageKey []byte) int {
 	if bytes.Equal(garbageKey, e.scan.span.Start) {
-		return e.stepCount + 1
+		return e.progress.stepCount + 1
 	}
 	return 1
 }
@@ -144,7 +144,7 @@ func (e *garbageEncoder) encodePosition(garbageKey []byte) []byte {
 	if owner, suffix := keys.Garbage.DecodeKey(garbageKey); e.check == nil || len(suffix) != revisionBytes || !bytes.Equal(owner, e.owner) {
 		return garbageKey
 	}
-	return encodeCheckPosition(garbageKey, e.countSteps(garbageKey))
+	return checkProgress{e.countSteps(garbageKey), e.check.passID}.encodePosition(garbageKey)
 }
 
 // findRetainedRevision returns the lowest revision of owner whose bytes an unacknowledged change may refer to. A garbage
