@@ -132,7 +132,7 @@ the garbage collectors have kept the bytes of the backup's objects.` + backupURL
 			if err := mode.confirmStoppedCell(command); err != nil {
 				return err
 			}
-			options.HasNoNewCopies = mode.hasNoNewCopies
+			options.HasNoNewCopies, options.AllowsSharedCopies = mode.hasNoNewCopies, bucketOptions.AllowsSharedBytes
 			result, err := backupclient.RestoreCell(command.Context(), files, uint32(min(mode.lostCell, math.MaxUint32)), options)
 			if err != nil {
 				return err

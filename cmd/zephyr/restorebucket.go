@@ -19,17 +19,20 @@ func addBucketFlags(command *cobra.Command) *backupclient.BucketOptions {
 	flags.Var((*positiveCount)(&options.Import.MaxRate), "max-rate", "with --bucket, load at most this many objects per second (default: no limit)")
 	flags.BoolVar(&options.Import.RecreatesDeleted, "recreate-deleted", false, "with --bucket, also load objects that were deleted after an earlier restore or import")
 	flags.BoolVar(&options.AreBytesKept, "confirm-bytes-kept", false, "with --bucket, confirm that no garbage collector has freed or will free bytes that the backup refers to")
-	flags.BoolVar(&options.AllowsSharedBytes, "allow-shared-bytes", false, "with --bucket, confirm that no write with enqueue_previous will free bytes that the original and a copy share")
+	flags.BoolVar(&options.AllowsSharedBytes, "allow-shared-bytes", false, "with --bucket or --cell, confirm that no write with enqueue_previous will free bytes that the original and a copy share")
 	command.MarkFlagsMutuallyExclusive("bucket", "verify-only")
 	return options
 }
 
 func checkBucketFlags(command *cobra.Command) error {
 	flags := command.Flags()
-	for _, name := range []string{"as", "resume", "temp-dir", "max-rate", "recreate-deleted", "allow-shared-bytes", "confirm-bytes-kept"} {
+	for _, name := range []string{"as", "resume", "temp-dir", "max-rate", "recreate-deleted", "confirm-bytes-kept"} {
 		if flags.Changed(name) && !flags.Changed("bucket") {
 			return newUsageError("--%s needs --bucket", name)
 		}
+	}
+	if flags.Changed("allow-shared-bytes") && !flags.Changed("bucket") && !flags.Changed("cell") {
+		return newUsageError("--allow-shared-bytes needs --bucket or --cell")
 	}
 	for _, name := range []string{"bucket", "as"} {
 		if err := keys.ValidateBucket(command.Flag(name).Value.String()); err != nil && flags.Changed(name) {

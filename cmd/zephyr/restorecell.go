@@ -25,7 +25,7 @@ func addRestoreModeFlags(command *cobra.Command) *restoreMode {
 	flags.BoolVar(&mode.isStopConfirmed, "confirm-stopped", false,
 		"with --cell, confirm without a prompt that all machines of that cell are off and stay off, and that no garbage collector has freed or will free bytes of the backup's objects")
 	flags.BoolVar(&mode.hasNoNewCopies, "confirm-no-new-copies", false,
-		`with --cell, confirm that no "restore --bucket" has run since the backup began, so that the command needs no range of the other cells`)
+		`with --cell, confirm that no unavailable range has a bucket that "restore --bucket" has loaded since the last backup of that cell`)
 	flags.BoolVar(&mode.isAbandoned, "abandon", false, "without --from, end an interrupted restore of a whole cluster, and keep what it has loaded")
 	command.MarkFlagsMutuallyExclusive("bucket", "cell", "verify-only", "abandon")
 	for _, name := range []string{"from", "number", "allow-partial"} {

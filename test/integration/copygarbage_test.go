@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +26,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 // assertCommandLines is runCommandLines for any goroutine.
@@ -156,9 +158,11 @@ func TestCellRestoreEnqueuesNoLocationOfACopy(t *testing.T) {
 			c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
 			directory := t.TempDir()
 			url := "file://" + directory
-			c.runCommandLines("split m/k --cell 2", "put videos/a --location first", "put videos/b --location second", "backup --to "+url, "put videos/c --location third",
-				"delete videos/a --enqueue-previous", "delete videos/b --enqueue-previous", "delete videos/c --enqueue-previous", "backup --to "+url,
-				"restore --bucket videos --as clips --number 1 --confirm-bytes-kept --from "+url, "delete clips/b")
+			c.runCommandLines("split m/k --cell 2", "put videos/a --location first", "put videos/b --location second", "put original/k --location pending", "backup --to "+url,
+				"put videos/c --location third",
+				"delete videos/a --enqueue-previous", "delete videos/b --enqueue-previous", "delete videos/c --enqueue-previous", "delete original/k --enqueue-previous", "backup --to "+url,
+				"restore --bucket videos --as clips --number 1 --confirm-bytes-kept --from "+url, "delete clips/b",
+				"restore --bucket original --as deleted --number 1 --confirm-bytes-kept --from "+url, "delete deleted/k --enqueue-previous")
 			c.loseCell(2)
 			if isCompletedAsEmpty {
 				_, err := backupclient.RestoreCell(newContext(t), repository.Directory(directory), 2, backupclient.RestoreOptions{
@@ -178,7 +182,68 @@ func TestCellRestoreEnqueuesNoLocationOfACopy(t *testing.T) {
 			for _, entry := range listAllGarbage(t, c.dialFirstCell(), client.ListGarbageRequest{}) {
 				locations = append(locations, string(entry.Object.Location))
 			}
-			require.Equal(t, []string{"second", "third"}, locations)
+			require.Equal(t, []string{"pending", "second", "third"}, locations)
 		})
 	}
+}
+
+// Cell 2 goes back to a backup with three buckets that were deleted later, and then copied to cell 1.
+func TestCellRestoreRevivesNoObjectWhoseBytesACopyWouldFree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
+	directory := t.TempDir()
+	url := "file://" + directory
+	c.runCommandLines("split m/k --cell 2", "split u/k", "put original/k --location first", "put texts/k --location second", "put videos/k --location third", "backup --to "+url,
+		"delete original/k --enqueue-previous", "delete texts/k --enqueue-previous", "delete videos/k --enqueue-previous",
+		"restore --bucket texts --as deleted --confirm-bytes-kept --from "+url, "delete deleted/k --enqueue-previous",
+		"restore --bucket videos --as clips --confirm-bytes-kept --from "+url)
+	require.ErrorContains(t, c.restoreSharedCopy(directory, "interrupted", callBeforeRecordsOf(keys.Objects, func() error { return errInterrupted })), errInterrupted.Error())
+	require.ElementsMatch(t, []string{"first", "second"}, c.listGarbageLocations())
+	c.loseCell(2)
+	restore := "restore --cell 2 --confirm-stopped --from " + url
+	c.requireRefusal(restore, "bucket videos of the backup refers to the same bytes as bucket clips")
+	c.runCommandLines(restore+" --allow-shared-bytes", "get original/k", "get texts/k", "get videos/k")
+	require.Empty(t, listAllGarbage(t, c.dialFirstCell(), client.ListGarbageRequest{}))
+}
+
+func TestMovedGarbageRaisesNoVersionBeyondWhatARecoverySkips(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	cluster.runCommandLines("split m/k")
+	// The range of the original is as far ahead as one that has replaced a lost cell's.
+	span := importhistory.GetCopySpan("original")
+	require.NoError(t, cluster.connectLoader(func(*wire.Import) error { return nil }).UpdateRanges(newContext(t), span.Start, span.End, &wire.Import{MaxVersion: 1 << 48}))
+	cluster.runCommandLines("put original/k --location blob", "backup --to file://"+directory, "delete original/k --enqueue-previous")
+	require.NoError(t, cluster.restoreSharedCopy(directory, "clips", callBeforeFirstRecords(func() error { return cluster.assertCommandLines("delete clips/k") })))
+	require.Equal(t, []string{"blob"}, cluster.listGarbageLocations())
+	require.Less(t, cluster.putObject("later").Version, uint64(1<<30))
+}
+
+func TestKnownBugRecoveryBringsBackTheGarbageOfARestoredCopy(t *testing.T) {
+	t.Parallel()
+	cluster, url := startCluster(t, localcluster.Options{Stores: 6}), "file://"+t.TempDir()
+	for index := range 8 {
+		cluster.runCommandLines(fmt.Sprintf("split clips-%d/a", index))
+	}
+	lostRange, lostStores := chooseLostStores(t, waitUntilPlacementSettles(cluster))
+	bucket, _ := keys.Decode(lostRange.StartKey)
+	survivor := slices.DeleteFunc(slices.Clone(lostRange.Voters), func(name string) bool { return slices.Contains(lostStores, name) })[0]
+	cluster.runCommandLines(fmt.Sprintf("put %s/k --location blob", bucket), "backup --to "+url, fmt.Sprintf("delete %s/k --enqueue-previous", bucket))
+	cluster.waitUntilVerified()
+	require.NoError(t, cluster.Kill(survivor))
+	cluster.runCommandLines(fmt.Sprintf("restore --bucket %s --as archive --confirm-bytes-kept --from %s", bucket, url))
+	for _, name := range lostStores {
+		require.NoError(t, cluster.Kill(name))
+	}
+	require.NoError(t, cluster.Restart(newContext(t), survivor))
+	waitUntil(t, "the range is recovered", func() error {
+		for _, name := range lostStores {
+			cluster.runClientCommand("remove", name)
+		}
+		if result := cluster.runClientCommand("recover", fmt.Sprint(lostRange.Id), "--accept-data-loss"); result.exitCode != 0 {
+			return fmt.Errorf("%+v", result)
+		}
+		return nil
+	})
+	require.Len(t, listAllGarbage(t, cluster.dialClient(), client.ListGarbageRequest{Bucket: string(bucket)}), 1)
 }

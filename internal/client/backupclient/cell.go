@@ -202,10 +202,10 @@ func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.S
 		return err
 	}
 	totalBytes, err := l.measureLostSpans(ctx, spans, l.AllowsGaps)
-	var links copyLinks
-	if err == nil && l.mayHaveGarbage {
-		links, err = l.readCopyLinks(ctx, spans)
+	if err != nil {
+		return err
 	}
+	copies, err := l.readCopies(ctx, spans)
 	if err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.S
 	var mutex sync.Mutex
 	var deferred []loadedRange
 	openRange := func(ctx context.Context, loaded loadedRange) error {
-		if len(links.listBuckets(loaded.span)) == 0 {
+		if !copies.hasLinks(loaded.span) {
 			return openRanges(ctx, loaded.loader, loaded.span, loaded.run)
 		}
 		mutex.Lock()
@@ -246,7 +246,7 @@ func (l *cellRestorer) restoreClosedSpans(ctx context.Context, spans []storage.S
 	if err != nil {
 		return err
 	}
-	return bulkjob.ForEach(ctx, deferred, l.getConcurrency(), links.openWithoutGarbageOfCopies)
+	return copies.openLinkedRanges(ctx, deferred, l.getConcurrency())
 }
 
 // restoreClosedStream loads the ranges of s, and calls openRange for each. A closed range merges with no other, so none reaches beyond s.
@@ -337,23 +337,33 @@ func openRanges(ctx context.Context, loader *importer.Loader, span storage.Span,
 
 // openClosedSpans opens the closed ranges of spans with what they have.
 func (l *cellRestorer) openClosedSpans(ctx context.Context, spans []storage.Span) error {
-	readLinks := sync.OnceValues(func() (copyLinks, error) { return l.readCopyLinks(ctx, spans) })
-	return bulkjob.ForEach(ctx, spans, l.getConcurrency(), func(ctx context.Context, span storage.Span) error {
-		return l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) (err error) {
+	var mutex sync.Mutex
+	var deferred []loadedRange
+	err := bulkjob.ForEach(ctx, spans, l.getConcurrency(), func(ctx context.Context, span storage.Span) error {
+		return l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
 			if target.Range.RestoringCell != l.lostCell {
 				return nil
 			}
 			loaded := loadedRange{l.Loader, storage.Span{Start: target.Range.StartKey, End: target.Range.EndKey}, clusterState{target}.newRun([]byte(emptyInputID))}
-			loaded.run.RestoringCell = l.lostCell
-			var links copyLinks
-			if slices.ContainsFunc(target.ImportHistory.GetSpans(), func(record *wire.LoadedSpan) bool { return keys.FindKeyspace(record.StartKey) == keys.Garbage }) {
-				if links, err = readLinks(); err != nil {
-					return errors.New(err.Error()) // A retry would get the same error.
-				}
+			if loaded.run.RestoringCell = l.lostCell; len(target.ImportHistory.GetSpans()) == 0 {
+				return openRanges(ctx, l.Loader, loaded.span, loaded.run)
 			}
-			return links.openWithoutGarbageOfCopies(ctx, loaded)
+			mutex.Lock()
+			defer mutex.Unlock()
+			deferred = append(deferred, loaded)
+			l.mayHaveGarbage = l.mayHaveGarbage ||
+				slices.ContainsFunc(target.ImportHistory.Spans, func(record *wire.LoadedSpan) bool { return keys.FindKeyspace(record.StartKey) == keys.Garbage })
+			return nil
 		})
 	})
+	if err != nil || len(deferred) == 0 {
+		return err
+	}
+	copies, err := l.readCopies(ctx, spans)
+	if err != nil {
+		return err
+	}
+	return copies.openLinkedRanges(ctx, deferred, l.getConcurrency())
 }
 
 // AbandonRestore ends an unfinished restore of a whole cluster, so that its ranges take every write. It returns their number.

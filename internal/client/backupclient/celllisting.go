@@ -19,7 +19,7 @@ import (
 type cellListing struct {
 	// closed are the ranges that replace its keys and are not open yet, and remaining are those that it still has.
 	closed, remaining []storage.Span
-	// serving are the open ranges of the cells that have answered.
+	// serving are the working ranges of the other cells.
 	serving []storage.Span
 	// unreported are the keys for which no cell lists a range. With hasOtherLostCell, they include those of that cell.
 	unreported       []storage.Span
@@ -46,11 +46,10 @@ func listLostCell(ctx context.Context, lostCell uint32, options RestoreOptions) 
 			return
 		} else if listed.RestoringCell == lostCell {
 			listing.closed = append(listing.closed, span)
-		} else if listed.RestoringCell == 0 && !listed.IsLoadUnknown {
-			listing.serving = append(listing.serving, span)
 		}
 		if listed.Leader != "" && !listed.IsLoadUnknown && listed.State != "unavailable" {
 			keysByLeader[storeName{listed.Cell, listed.Leader}] = listed.StartKey
+			listing.serving = append(listing.serving, storage.Span{Start: listed.StartKey, End: listed.EndKey})
 		} else if !listed.IsLoadUnknown {
 			listing.leaderless = append(listing.leaderless, listed)
 		}

@@ -2,6 +2,7 @@ package backupclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +21,9 @@ import (
 
 // maxPendingEntries bounds the garbage entries that are moved at a time.
 const maxPendingEntries = 1000
+
+// maxMovedRevision is far below the versions that a recovery skips. A moved entry raises those of its range, and a recovery may miss that.
+const maxMovedRevision = 1 << 24
 
 // garbageEntry has a key without its bucket, and a stored value of the garbage queue.
 type garbageEntry struct {
@@ -74,7 +78,7 @@ func (r *bucketRestorer) moveEntries(ctx context.Context, bucket string, entries
 
 // copyUnusedEntries checks again after the copy, because a restore that has begun meanwhile may have missed the entries here.
 func (r *bucketRestorer) copyUnusedEntries(ctx context.Context, bucket string, entries []garbageEntry, plan importer.Plan) error {
-	_, unused, err := r.divideEntries(ctx, entries, r.TargetBucket)
+	_, unused, err := r.divideEntries(ctx, renumberEntries(entries))
 	if err != nil || len(unused) == 0 {
 		return err
 	}
@@ -99,22 +103,39 @@ func (r *bucketRestorer) copyUnusedEntries(ctx context.Context, bucket string, e
 	return r.acknowledgeGarbage(ctx, r.TargetBucket, used)
 }
 
-// divideEntries returns the entries whose bytes the original, another copy or one of buckets may need, and the others.
-func (r *bucketRestorer) divideEntries(ctx context.Context, entries []garbageEntry, buckets ...string) (used, unused []garbageEntry, _ error) {
+// renumberEntries returns the entries for the target in ascending order. Only a location names the same bytes in another bucket.
+func renumberEntries(entries []garbageEntry) (renumbered []garbageEntry) {
+	for _, entry := range entries {
+		value, enqueuedAt := keys.DecodeGarbageValue(entry.value)
+		if modifiedAt, body := keys.SplitValue(value); len(keys.GetLocation(body)) > 0 {
+			revision := (entry.revision-1)%maxMovedRevision + 1
+			renumbered = append(renumbered, garbageEntry{entry.key, revision, keys.AppendGarbageValue(nil, keys.AppendValue(nil, revision, modifiedAt, body), enqueuedAt.UnixNano())})
+		}
+	}
+	compareEntries := func(a, b garbageEntry) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.revision, b.revision)) }
+	slices.SortFunc(renumbered, compareEntries)
+	return slices.CompactFunc(renumbered, func(a, b garbageEntry) bool { return compareEntries(a, b) == 0 })
+}
+
+// divideEntries returns the entries whose bytes the target has or another copy may need, and the others.
+func (r *bucketRestorer) divideEntries(ctx context.Context, entries []garbageEntry) (used, unused []garbageEntry, _ error) {
 	copies, err := r.readCopies(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	unused = entries
-	for _, bucket := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(buckets, copies.buckets, r.otherBuckets)))) {
+	for _, bucket := range slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{r.TargetBucket}, copies.buckets, r.otherBuckets)))) {
+		keyspaces := importer.UsageKeyspaces
 		if bucket != r.TargetBucket {
+			keyspaces = append(slices.Clone(keyspaces), keys.Changes)
 			if isLoading, err := r.hasOpenSpan(ctx, bucket); isLoading || err != nil {
 				return entries, nil, err
 			}
 		}
-		reader, remaining := importer.NewUsageReader(r.Loader, bucket != r.TargetBucket), []garbageEntry(nil)
+		reader, remaining := importer.NewUsageReader(r.Loader, keyspaces...), []garbageEntry(nil)
 		for _, entry := range unused {
-			if isUsed, err := reader.IsUsed(ctx, keys.Encode(bucket, entry.key), entry.value); err != nil {
+			value, _ := keys.DecodeGarbageValue(entry.value)
+			if isUsed, err := reader.IsUsed(ctx, keys.Encode(bucket, entry.key), value); err != nil {
 				return nil, nil, err
 			} else if isUsed {
 				used = append(used, entry)

@@ -36,8 +36,9 @@ type RestoreOptions struct {
 	AllowsGaps bool
 	// IsRepositoryReadOnly keeps a restore of a whole cluster from recording its first version for later ones.
 	IsRepositoryReadOnly bool
-	// HasNoNewCopies is the operator's statement, for the restore of a cell, that no bucket has been restored since the backup began.
-	HasNoNewCopies bool
+	// For the restore of a cell, the operator states that no unavailable range has a bucket that was restored since the cell's last
+	// backup, and that no write will free bytes that a bucket of the cell shares with a surviving copy.
+	HasNoNewCopies, AllowsSharedCopies bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
 	IsVerificationOnly bool
 	// Location is where the stores find the files. If it is nil, or they do not, the command reads the files.

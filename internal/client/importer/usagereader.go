@@ -7,7 +7,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// UsageReader finds out whether a key refers to the bytes of a garbage entry. It keeps the pages that it has read, so
+// UsageReader finds out whether a key refers to the bytes of a record. It keeps the pages that it has read, so
 // ascending keys cost the least, and only a new reader sees later writes.
 type UsageReader struct {
 	cursors []*recordCursor
@@ -17,12 +17,11 @@ type UsageReader struct {
 	hasChanges bool
 }
 
-// NewUsageReader returns a reader for one goroutine. With countsChanges, a key with an unacknowledged change may need any bytes.
-func NewUsageReader(loader *Loader, countsChanges bool) *UsageReader {
-	keyspaces := []*keys.Keyspace{keys.Attachments, keys.Objects, keys.History}
-	if countsChanges {
-		keyspaces = append(keyspaces, keys.Changes)
-	}
+// UsageKeyspaces have the records whose bytes are in use.
+var UsageKeyspaces = []*keys.Keyspace{keys.Attachments, keys.Objects, keys.History}
+
+// NewUsageReader returns a reader of keyspaces for one goroutine. A key with a record in keys.Changes may need any bytes.
+func NewUsageReader(loader *Loader, keyspaces ...*keys.Keyspace) *UsageReader {
 	u := &UsageReader{}
 	for _, keyspace := range keyspaces {
 		u.cursors = append(u.cursors, &recordCursor{loader: loader, keyspace: keyspace})
@@ -30,8 +29,8 @@ func NewUsageReader(loader *Loader, countsChanges bool) *UsageReader {
 	return u
 }
 
-// IsUsed reports whether an object, version or attachment of the user key has the bytes of garbageValue. It retains key.
-func (u *UsageReader) IsUsed(ctx context.Context, key, garbageValue []byte) (bool, error) {
+// IsUsed reports whether a record of the user key has the bytes of the stored value. It retains key.
+func (u *UsageReader) IsUsed(ctx context.Context, key, value []byte) (bool, error) {
 	if !bytes.Equal(key, u.key) {
 		u.key, u.usedIDs, u.hasChanges = nil, map[keys.DataID]bool{}, false
 		for _, cursor := range u.cursors {
@@ -46,6 +45,5 @@ func (u *UsageReader) IsUsed(ctx context.Context, key, garbageValue []byte) (boo
 		}
 		u.key = key
 	}
-	value, _ := keys.DecodeGarbageValue(garbageValue)
 	return u.hasChanges || u.usedIDs[keys.GetDataID(keys.SplitValue(value))], nil
 }
