@@ -33,7 +33,7 @@ Reading that design for sequences showed two gaps. A copy from a backup without 
 A mark in one fixed range would have made every restore depend on that range. Two concurrent restores that no record links see nothing of each other before they load, so each searches the restored buckets again at its end.
 
 Concurrent restores that refused each other left their open spans, which counted as copies. No entry withdraws the span of an import, and a mark that it was refused could hide a concurrent run of the same input.
-A restore now first opens a span without a key as its claim, checks, and closes that claim if it refuses.
+A restore now first opens a span without a key as its claim, checks, and closes that claim if it refuses. A later test killed two restores with their claims, so every refusal also closes the earlier claims of its target.
 
 **Cost.** The search needs every range, and lasts for good in an upgraded or restored cluster. It reads at least one page per range and keyspace, and all of a bucket whose keys interleave with more restored ones than it has pages.
 In a cluster of 1.3 million objects in 20,000 buckets on 4 shared cores, one run each, restoring 100 objects took 0.5 s instead of 0.14 s with the flag, and 100,000 took 2.3 s instead of 0.5 s.
@@ -44,7 +44,7 @@ Scripts that restore a bucket beside collectors need the flag.
 **What remains.** The command cannot see another cluster that shares the bytes, nor a location that a client has put under another key.
 
 **Tests.** `TestBucketRestoreFindsTheCopiesThatOtherClustersHaveMade`, `TestBucketRestoreRemovesTheGarbageOfACopyWithoutARecord`, `TestBucketRestoreChecksTheGarbageAndTheRecordsOfCopies`, `TestRefusedBucketRestoreDoesNotCountAsACopy`,
-`TestBucketRestoreThatHasLostItsClaimChecksAgain`, `TestBulkLoadsDoNotTrustTheMissingRecordsOfAnEarlierRelease`, `TestBucketRestoreFindsACopyWhoseBackupHasNoRecord`,
+`TestRestoresThatWereKilledWithTheirClaimsDoNotBlockEachOther`, `TestBucketRestoreThatHasLostItsClaimChecksAgain`, `TestBulkLoadsDoNotTrustTheMissingRecordsOfAnEarlierRelease`, `TestBucketRestoreFindsACopyWhoseBackupHasNoRecord`,
 `TestBucketRestoreSearchesStoresOfVersion4`, `TestLastOfTwoConcurrentRestoresWithoutARecordFails`, `TestRestoredClusterRestoresABucketThatSharesNoBytes`, `TestSearchFindsExactlyTheBucketsWithAKeyAndItsLocation`,
 `TestBucketRestoresIntoALiveCluster`, `TestSecondRestoreOfABucketInAnotherClusterNeedsSharedBytes`, `TestBulkWritesNeedVersion6`,
 `TestBucketRestoreRefusesBytesThatACollectorMayHaveFreed` and `TestRangeRecordsItsLastCollectionFromVersion6`.

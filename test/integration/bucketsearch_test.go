@@ -204,3 +204,21 @@ func TestBackupWithManyRecordsOfCopiesIsContinuedAndRestored(t *testing.T) {
 	target.runCommandLines("restore --from " + url)
 	target.requireKeys("a")
 }
+
+func TestRestoresThatWereKilledWithTheirClaimsDoNotBlockEachOther(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startClusterBesideBackup(t)
+	// The first is killed before it can withdraw the claim that it has made beside the second.
+	startSecond := callBeforeFirstImport(func() {
+		assert.Error(t, cluster.restoreBucket(directory, "clips", "second", callAtImportSpan(func() error { return errInterrupted })))
+	})
+	require.Error(t, cluster.restoreBucket(directory, "clips", "first", func(load *wire.Import) error {
+		if load.MarkedSpan.GetKind() == importhistory.Loaded && strings.HasPrefix(string(load.Run.GetInputId()), "claim of") {
+			return errInterrupted
+		}
+		return startSecond(load)
+	}))
+	restore := "restore --bucket clips --from file://" + directory
+	cluster.requireRefusal(restore+" --as second", "the same bytes as bucket first")
+	cluster.runCommandLines(restore + " --as first")
+}

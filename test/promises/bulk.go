@@ -40,6 +40,8 @@ func (k bulkKind) String() string {
 // finalBulkFailure matches the failures of a command that has done all that the clients have left to it.
 var finalBulkFailure = regexp.MustCompile(`zephyr: (\d+ keys were skipped|.*; an earlier run has loaded all of this input\n)`)
 
+var firstImportRefusal = regexp.MustCompile(`this run has written nothing; --confirm-first-import`)
+
 // bulkLane runs each bulk command in turn on a new bucket, beside clients that write its keys.
 type bulkLane struct {
 	*environment
@@ -131,6 +133,14 @@ func (l *bulkLane) runKind(ctx context.Context, kind bulkKind, bucket string) er
 			"restore", "--from=" + l.backupURL, "--bucket=" + getTemplateBucket(kind.hasHistories), "--as=" + bucket, "--resume", "--confirm-bytes-kept", "--allow-shared-bytes",
 		},
 	}[kind.command]
+	if kind.command == "versions import" && l.previousVersion == clusterversion.V5 {
+		if _, isSuccess, err := l.completeCommand(l.cluster, l.random, firstImportRefusal, arguments); err != nil {
+			return err
+		} else if isSuccess {
+			return errors.New("the command has succeeded without --confirm-first-import in ranges that had writes at version 5")
+		}
+		arguments = append(arguments, "--confirm-first-import")
+	}
 	return round.runBesideClients(l.random, append(arguments, bulkRate, "--temp-dir="+l.report.directory)...)
 }
 

@@ -86,6 +86,8 @@ type environment struct {
 	versions             *versionLane
 	// clusterVersion is the version whose calls and fields all caches accept.
 	clusterVersion atomic.Uint32
+	// previousVersion is that of the release with which the run has started, or 0.
+	previousVersion clusterversion.Version
 }
 
 func (e *environment) hasVersion(version clusterversion.Version) bool {
@@ -95,7 +97,7 @@ func (e *environment) hasVersion(version clusterversion.Version) bool {
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
 // Without TLS the native clients would send no datagrams.
 func startEnvironment(ctx context.Context, config runConfig, runReport *report) (_ *environment, err error) {
-	e := &environment{binaryPath: config.binaryPath, layout: config.layout, timeline: newTimeline(), report: runReport}
+	e := &environment{binaryPath: config.binaryPath, layout: config.layout, timeline: newTimeline(), report: runReport, previousVersion: config.previousVersion}
 	e.clusterVersion.Store(uint32(cmp.Or(config.previousVersion, clusterversion.Latest)))
 	options := localcluster.Options{
 		Binary: cmp.Or(config.previousBinaryPath, config.binaryPath), Directory: filepath.Join(runReport.directory, "cluster"),

@@ -167,7 +167,7 @@ func (r *bucketRestorer) checkLoad(ctx context.Context, plan importer.Plan) erro
 		return errEmptiedSinceEarlierRun
 	}
 	if err := r.checkBytesAreNotShared(ctx, "nothing was changed"); err != nil {
-		return err
+		return errors.Join(err, r.releaseEarlierClaims(ctx))
 	}
 	if err := r.checkBytesAreKept(ctx, plan); err != nil {
 		return err

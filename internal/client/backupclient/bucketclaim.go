@@ -60,6 +60,16 @@ func (r *bucketRestorer) releaseClaim(ctx context.Context) error {
 	return r.markClaim(ctx, importhistory.Loaded)
 }
 
+// releaseEarlierClaims follows a refusal before claimTarget. Two killed runs for different targets would otherwise refuse each other for good.
+func (r *bucketRestorer) releaseEarlierClaims(ctx context.Context) error {
+	history, err := r.readClaimHistory(ctx)
+	r.claim = importhistory.NewRun([]byte(claimInputPrefix+r.TargetBucket), []*wire.ImportHistory{history})
+	if err != nil || !slices.ContainsFunc(history.GetSpans(), r.isOwnClaim) {
+		return err
+	}
+	return r.releaseClaim(ctx)
+}
+
 func (r *bucketRestorer) isOwnClaim(record *wire.LoadedSpan) bool {
 	return record.Kind == importhistory.Open && bytes.Equal(record.Run.InputId, r.claim.InputId) && record.Run.Round == r.claim.Round
 }
