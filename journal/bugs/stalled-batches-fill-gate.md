@@ -6,8 +6,10 @@
 
 **Cause.** A batch stalled with the few KiB that its ticket still held. The memory of its replies was then charged to the stalled work without a test of its share, up to 80% of the gate for each batch.
 
-**Fix.** That charge needs a share like any other. Without one the batch answers at once, with `unavailable` for the operations that wait. The backend's callbacks then keep only those operations, and no longer the replies of the others.
+**Fix.** That charge needs a share like any other. Without one the batch answers, with `unavailable` for the operations that wait. The backend's callbacks then keep only those operations, and no longer the replies of the others.
 
-**Cost.** On a small node, only one batch with megabytes of results waits for an unavailable range.
+**The first version ended a lone batch at a commit of 350 ms,** as an independent model-run test of the fix found: its charge of 80% did not fit beside its own ticket. A batch now counts for at most 48% of the gate, and one without a share ends only at an age of 1 s.
 
-**Tests.** `TestBatchesThatWaitWithLargeResultsLeaveMemoryToOtherAccounts`.
+**Cost.** On a small node, only one batch with megabytes of results waits longer than that for an unavailable range.
+
+**Tests.** `TestBatchesThatWaitWithLargeResultsLeaveMemoryToOtherAccounts` and `TestLargeBatchesOutlastAPauseOfTheirRange`.

@@ -87,8 +87,8 @@ var mutants = []mutant{
 		Location: "internal/store/writeop", Original: "current.ModifiedAt.AsTime().UnixNano()", Replacement: "e.UnixNanoseconds",
 	}},
 	{"a batch returns its results in the order of their arrival", []promise{promiseHistory}, mutation.Mutation{
-		Location: "internal/server/httpapi", Original: "&b.outcomes[index], b.admission.getPart(index)\n",
-		Replacement: "&b.outcomes[0], b.admission.getPart(index)\nfor next := 1; outcome.hasEnded && next < len(b.outcomes); next++ {\noutcome = &b.outcomes[next]\n}\n",
+		Location: "internal/server/httpapi", Original: "replyBytes := b.copyReply(&b.outcomes[index], reply)\n",
+		Replacement: "next := 0\nfor b.outcomes[next].hasEnded {\nnext++\n}\nreplyBytes := b.copyReply(&b.outcomes[next], reply)\n",
 	}},
 	{"a promotion is cached as a missing key", []promise{promiseHistory}, mutation.Mutation{
 		Location: "internal/store/writeop", Original: "(d *versionDeletion) AppendFinalValue([]byte, *wire.WriteResult) ([]byte, bool) {\n",

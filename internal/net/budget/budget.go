@@ -161,8 +161,8 @@ func (b *Budget) scheduleReclaim() {
 }
 
 // reclaimMemory evicts connections that have been blocked for StallTimeout, until the budget is no
-// longer low, and in a shortage until they hold at most an eighth of it. It evicts others only if the capacity is exceeded, or if buffers leave no space for
-// requests. Blocked connections go first, and among equals the largest.
+// longer low, and in a shortage until those without any progress hold at most an eighth of it. It evicts others only if the
+// capacity is exceeded, or if buffers leave no space for requests. Blocked connections go first, and among equals the largest.
 func (b *Budget) reclaimMemory() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -170,6 +170,7 @@ func (b *Budget) reclaimMemory() {
 		lease                  *Lease
 		rank                   int
 		heldBytes, bufferBytes int
+		lacksProgress          bool
 	}
 	const stalledRank, blockedRank, otherRank = 0, 1, 2
 	var candidates []candidate
@@ -177,15 +178,19 @@ func (b *Budget) reclaimMemory() {
 	hasShortage, stalledBytes := b.hasShortage(), 0
 	b.hasRefused.Store(false)
 	for l := range b.leases {
-		c := candidate{l, otherRank, l.getHeldBytes() + int(l.movedBytes.Load()), int(l.bufferBytes.Load())}
+		c := candidate{l, otherRank, l.getHeldBytes() + int(l.movedBytes.Load()), int(l.bufferBytes.Load()), false}
 		if l.isEvicted {
 			freeBytes += l.fixedBytes + c.heldBytes
 			continue
 		}
 		if blockedAt := time.Duration(l.blockedAt.Load()); blockedAt != 0 {
 			if c.rank = blockedRank; now-blockedAt >= b.config.StallTimeout {
-				c.rank, stalledBytes = stalledRank, stalledBytes+c.heldBytes
+				progressAt := time.Duration(l.progressAt.Load())
+				c.rank, c.lacksProgress = stalledRank, progressAt != 0 && now-progressAt >= b.config.StallTimeout
 			}
+		}
+		if c.lacksProgress {
+			stalledBytes += c.heldBytes
 		}
 		candidates, connectionBytes = append(candidates, c), connectionBytes+c.bufferBytes
 	}
@@ -196,9 +201,10 @@ func (b *Budget) reclaimMemory() {
 	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Or(x.rank-y.rank, y.heldBytes-x.heldBytes) })
 	for _, c := range candidates {
-		if isOverLimit() || c.rank == stalledRank && (freeBytes < b.getLowBytes() || hasShortage && stalledBytes > slackBytes) {
-			b.evict(c.lease)
-			stalledBytes -= c.heldBytes
+		if isOverLimit() || c.rank == stalledRank && freeBytes < b.getLowBytes() || c.lacksProgress && hasShortage && stalledBytes > slackBytes {
+			if b.evict(c.lease); c.lacksProgress {
+				stalledBytes -= c.heldBytes
+			}
 			freeBytes += c.lease.fixedBytes + c.heldBytes
 			connectionBytes -= c.lease.fixedBytes + c.bufferBytes
 		}

@@ -139,6 +139,7 @@ func TestStalledConnectionsAreEvictedOnlyWhileTheBudgetIsLow(t *testing.T) {
 func TestStalledOversizedRequestIsEvictedFromAHalfFullBudget(t *testing.T) {
 	runWithBudget(t, Config{MaxConnectionCount: 100}, func(f *fixture) {
 		uploader := f.open("uploader", 0)
+		uploader.RecordProgress(time.Now())
 		upload := uploader.MoveRequest(0)
 		require.True(t, upload.TryReserveOversized(7<<20))
 		uploader.SetBlockedSince(time.Now())
@@ -146,7 +147,10 @@ func TestStalledOversizedRequestIsEvictedFromAHalfFullBudget(t *testing.T) {
 
 		require.True(t, upload.TryReserveOversized(3<<20))
 		uploader.SetBlockedSince(time.Now())
-		f.requireEvictionsAfter(time.Second / 2)
+		for range 10 {
+			uploader.RecordProgress(time.Now())
+			f.requireEvictionsAfter(time.Second / 2)
+		}
 		f.requireEvictionsAfter(time.Second, "uploader")
 		upload.Release(10 << 20)
 	})
@@ -157,6 +161,7 @@ func TestRefusalEvictsStalledConnectionsUntilTheyHoldAnEighth(t *testing.T) {
 		for name, byteCount := range map[string]int{"small": 1 << 20, "medium": 3 << 20, "large": 5 << 20} {
 			lease := f.open(name, 0)
 			lease.Reserve(byteCount)
+			lease.RecordProgress(time.Now())
 			lease.SetBlockedSince(time.Now())
 		}
 		f.requireEvictionsAfter(time.Minute)

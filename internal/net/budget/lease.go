@@ -40,7 +40,8 @@ type Lease struct {
 
 	requestBytes, bufferBytes, movedBytes atomic.Int64
 	// These are durations since budget.origin. blockedAt is 0 unless the connection is blocked.
-	activeAt, blockedAt atomic.Int64
+	// progressAt is 0 unless its owner calls RecordProgress.
+	activeAt, blockedAt, progressAt atomic.Int64
 }
 
 // TryReserve reports whether a request may use byteCount more bytes. If so, the caller must
@@ -155,6 +156,14 @@ func (l *Lease) SetBufferBytes(byteCount int) {
 func (l *Lease) RecordActivity(at time.Time) {
 	if l != nil {
 		l.activeAt.Store(int64(max(1, at.Sub(l.budget.origin))))
+	}
+}
+
+// RecordProgress records that the remote end has accepted output or sent input, although the connection may stay blocked.
+// Only a connection that has such records is evicted before the budget is low.
+func (l *Lease) RecordProgress(at time.Time) {
+	if l != nil {
+		l.progressAt.Store(int64(max(1, at.Sub(l.budget.origin))))
 	}
 }
 

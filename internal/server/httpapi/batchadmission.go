@@ -9,6 +9,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
+// One stalled batch counts for at most maxStalledBatchPercent of what the gate admits from a lone account. So the largest can wait
+// beside other calls, but not two of them.
+const maxStalledBatchPercent = 60
+
 // batchAdmission is what the operations of a batch hold of the gate. Each counts for its own account, and once it has
 // stalled, for its own destination. All methods but offerOperations need the mutex of the batch.
 type batchAdmission struct {
@@ -189,7 +193,7 @@ func (a *batchAdmission) tryChargeStalledBytes(totalBytes int) bool {
 		return true
 	}
 	g := a.ticket.gate
-	missing := admission.Holding{Holder: a.stalled[0].Holder, Cost: min(totalBytes, g.memory.GetUncontendedCapacity())}
+	missing := admission.Holding{Holder: a.stalled[0].Holder, Cost: min(totalBytes, g.memory.GetUncontendedCapacity()*maxStalledBatchPercent/100)}
 	for _, holding := range a.stalled {
 		missing.Cost -= holding.Cost
 	}

@@ -19,6 +19,9 @@ var (
 	batchStallReply   = rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation's range does not answer, and the node has no memory for the batch to wait for it")
 )
 
+// maxUnchargedAge ends a batch whose stalled operations have no share for it. A slow commit or an election ends sooner.
+const maxUnchargedAge = time.Second
+
 // batch is the state of one call of Batch. The backend's loops only copy the replies, and the call's goroutine encodes them.
 //
 // An operation is submitted once the gate has started its part and its reply has memory. It returns that memory soon after
@@ -87,12 +90,13 @@ func (b *batch) waitForOperations(ctx context.Context, timeout time.Duration) *w
 		isSubmitted := len(b.readyIndexes) == 0 && b.admission.undecidedCount == 0
 		if isSubmitted && b.runningCount == 0 && pendingCount > 0 {
 			b.releaseEndedOperations()
-			if !b.admission.tryChargeStalledBytes(b.reservation.getBytes()) {
+			if b.admission.tryChargeStalledBytes(b.reservation.getBytes()) {
+				b.reservation.limitCountedBytes(0)
+				ticks = nil
+			} else if time.Since(startedAt) >= maxUnchargedAge {
 				b.mutex.Unlock()
 				return batchStallReply
 			}
-			b.reservation.limitCountedBytes(0)
-			ticks = nil
 		}
 		b.mutex.Unlock()
 		if isSubmitted && pendingCount == 0 {

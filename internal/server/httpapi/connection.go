@@ -162,6 +162,7 @@ func (c *connection) establish(clients *budget.Budget) {
 	if lease, c.refusal = clients.Open(source, connectionBytes, func() { budget.Interrupt(c.TCPConn) }); c.refusal == nil {
 		c.lease.FinishHandshake()
 		c.lease, c.isEstablished, c.pendingInputBytes = lease, true, 0
+		lease.RecordProgress(time.Now())
 	}
 }
 
@@ -186,7 +187,16 @@ func (c *connection) Read(buffer []byte) (count int, err error) {
 }
 
 // Write records the wait also for output that has outlived its handler.
-func (c *connection) Write(data []byte) (int, error) {
+func (c *connection) Write(data []byte) (count int, err error) {
+	for err == nil && count < len(data) {
+		var partCount int
+		partCount, err = c.writePart(data[count:min(count+partBytes, len(data))])
+		count += partCount
+	}
+	return count, err
+}
+
+func (c *connection) writePart(data []byte) (int, error) {
 	defer c.endWait(c.beginWait())
 	return c.TCPConn.Write(data)
 }
@@ -242,7 +252,9 @@ func (c *connection) beginWait() (startedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := time.Now(); len(c.waits) == 0 || now.Sub(c.waits[len(c.waits)-1].startedAt) >= waitResolution {
-		c.waits = append(c.waits, waitGroup{startedAt: now})
+		if c.waits = append(c.waits, waitGroup{startedAt: now}); len(c.waits) > 1 && c.isEstablished {
+			c.lease.RecordProgress(now) // The wait for a whole response contains those for its parts.
+		}
 		c.publishOldestWait()
 	}
 	last := &c.waits[len(c.waits)-1]

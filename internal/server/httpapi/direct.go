@@ -123,6 +123,9 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	}
 	if c.response.Parts == nil { // While the client reads, the other copies of the request and of the reply are garbage.
 		c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + pageBytes + cap(c.response.Body))
+	} else { // The parts need the decoded request.
+		c.reservation.shrink((decodedInputFactor - 1) * c.input.Len())
+		c.input = bytes.Buffer{}
 	}
 	if t := c.reservation.ticket; t != nil {
 		heldBytes := int(c.reservation.byteCount.Load())

@@ -15,6 +15,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 )
@@ -159,7 +160,7 @@ func TestBatchesThatWaitWithLargeResultsLeaveMemoryToOtherAccounts(t *testing.T)
 			s.startCall(batchPath, formatBatch(formatOperations("get", "unavailable", 1, account), formatOperations("get", "healthy", getCount, account)), &waiting)
 			time.Sleep(30 * time.Millisecond)
 		}
-		time.Sleep(time.Second)
+		time.Sleep(maxUnchargedAge + 100*time.Millisecond)
 		require.Less(t, s.clients.GetUsage().UsedBytes, smallestBudgetBytes/4)
 		s.startCall(listPath, `{"bucket":"healthy"}`, &quiet)
 		s.calls.Wait()
@@ -186,4 +187,42 @@ func TestListsOfManyAccountsReturnEveryPageThatTheyFetch(t *testing.T) {
 		require.Positive(t, outcomes.counts["ok"])
 		require.EqualValues(t, fetchCount.Load(), outcomes.counts["ok"])
 	})
+}
+
+// pausedBackend stalls each request, and answers it after pause.
+type pausedBackend struct {
+	backendFunc
+	pause time.Duration
+}
+
+func (b pausedBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), tryStall admission.StallFunc) {
+	go func() {
+		time.Sleep(admission.MaxStandingWait)
+		for index := range requests {
+			tryStall(index, 1)
+		}
+		time.Sleep(b.pause - admission.MaxStandingWait)
+		for index, request := range requests {
+			done(index, b.backendFunc(request))
+		}
+	}()
+}
+
+func TestLargeBatchesOutlastAPauseOfTheirRange(t *testing.T) {
+	const putCount = 1000
+	for batchCount, pause := range map[int]time.Duration{1: 3 * time.Second, 2: 700 * time.Millisecond} {
+		runInBubble(t, smallestBudgetBytes*3/2, func(s *bubbleServer) {
+			mux := http.NewServeMux()
+			Register(mux, pausedBackend{answerRequest, pause})
+			s.handler = limitRequests(mux, nil)
+			var outcomes outcomeCounts
+			s.startCall(listPath, `{"bucket":"other"}`, &outcomes)
+			for index := range batchCount {
+				fields := fmt.Sprintf(`,"account":"%d","user_metadata":{"m":%q}`, index, strings.Repeat("v", 2000/(batchCount*batchCount)))
+				s.startCall(batchPath, formatSingleKindBatch("put", putCount, fields), &outcomes)
+			}
+			s.calls.Wait()
+			require.Equal(t, map[string]int{"ok": batchCount*putCount + 1}, outcomes.counts)
+		})
+	}
 }
