@@ -193,7 +193,7 @@ func (m *Monitor) NewReport(isNeeded func(storeID uint32) bool) *wire.HealthRepo
 	report.HasRunWithoutPause = m.pauses.intervalStartedAt >= m.pauses.pauseForgottenAt
 	for _, link := range m.links {
 		if isNeeded(link.storeID) {
-			report.Links = append(report.Links, &wire.LinkHealth{StoreId: link.storeID, Status: link.GetStatus()})
+			report.Links = append(report.Links, &wire.LinkHealth{StoreId: link.storeID, Status: link.GetStatus(), IsStoreUnhealthy: link.isConnected() && !link.heartbeat.IsHealthy})
 		}
 	}
 	return report

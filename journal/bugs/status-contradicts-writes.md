@@ -10,7 +10,9 @@
 
 **Wrong guess.** The first fix called every range available that had a follower. Its leader may lack position holders, which only that leader knows. The unreached store now counts only with the links that others report.
 
-**A bug of the fix.** A cache that collects the status of a cell without a controller uses the same summary of members, and crashed on the missing controller. Two integration tests showed that, minutes after the unit tests and the simulation had passed.
+**Bugs of the fix.** An independent model-run test found that the controller moved between two voters every 5 s, if each had lost a link that it does not report. A store now hands off in only one term per 10 minutes.
+The simulation found that a silent store with a stalled disk counted as running, so a link's report now says whether the other store is healthy.
+And a cache that collects the status of a cell without a controller uses the same summary of members, and crashed on the missing controller. Two integration tests showed that, minutes after the unit tests and the simulation had passed.
 
 **Tests.** `TestRangeThatWaitsForABlockedRevocationIsListedAsUnavailable`, `TestRangeThatServesThroughStoresCutOffFromTheControllerIsListedAsServing`, `TestControllerLeavesAStoreThatDoesNotReachAnother` and `TestMembersWithoutAControllerCanBeSummarized`.
 

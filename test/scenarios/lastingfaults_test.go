@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -216,6 +217,40 @@ func TestMaintenanceIsRefusedBesideAStoreThatHasJustFailed(t *testing.T) {
 			first.Kill()
 		})
 	}
+}
+
+// A store reports no link to one with which it shares no range, so each voter seems to reach more than the controller.
+func TestControllerStaysIfEachVoterMissesAnotherStore(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 6, HasNoPositionHolders: true})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	if s.getControllerStore() != stores[0] {
+		s.transferLeadership(s.getSystemRoute(), stores[0])
+	}
+	s.splitRange(splitKey)
+	s.requireSuccess(s.startMove(leftKey, stores[0], stores[4], stores[5]))
+	s.requireSuccess(s.startMove(rightKey, stores[1], stores[3], stores[5]))
+	s.RunFor(settleDelay)
+	s.controller.stop()
+	s.holdMessages(func(packet *simloop.Packet) bool {
+		return len(packet.Message.GetStoreRequest().GetReconfigure().GetStores()) > 0
+	})
+	s.setLinkPartition(stores[0], stores[3], true)
+	s.setLinkPartition(stores[1], stores[4], true)
+	s.RunFor(25 * time.Second)
+	term := s.getSystemRoute().Term
+	s.RunFor(20 * time.Second)
+	require.Equal(t, term, s.getSystemRoute().Term)
+}
+
+// A stalled disk can also block a store's heartbeats to the controller, while its links stay up.
+func TestUnreachedStoreWithAStalledDiskCountsInNoRange(t *testing.T) {
+	s, voters := newScenarioWithDistantRange(t)
+	s.setLinkPartition(s.getControllerStore(), voters[1], true)
+	voters[1].Process.SetWorkStalled(true)
+	s.putValue(leftKey)
+	s.RunFor(8 * time.Second)
+	require.NotContains(t, fmt.Sprint(s.getCellStatus(1).StoreFaults), voters[1].Name+" counts as down")
+	voters[1].Kill()
 }
 
 // The dead holder makes the stores give up their holders, which they cannot finish beside two maintenances.

@@ -54,13 +54,30 @@ func (m *membership) listLinkedStores(store *node) (ids []uint32) {
 	if !store.isStore() || store.isWorking() || store.diskFault.isActive || store.getDowntime(m.cell.uptime) < cutOffDelay {
 		return nil
 	}
-	isLinked := func(link *wire.LinkHealth) bool { return link.StoreId == store.Id && link.Status != health.StatusDown }
+	isLinked := func(link *wire.LinkHealth) bool {
+		return link.StoreId == store.Id && link.Status != health.StatusDown && !link.IsStoreUnhealthy
+	}
 	for _, n := range m.nodes {
 		if n.isWorking() && slices.ContainsFunc(n.health.GetLinks(), isLinked) {
 			ids = append(ids, n.Id)
 		}
 	}
 	return ids
+}
+
+// handOffPeriod is the time in which a store hands off the controller for its links in only one term. A store reports
+// only the links to those with which it shares a range, so the successor may miss another store, and hand it back.
+const handOffPeriod = 10 * time.Minute
+
+// handOff is the last attempt to pass the controller to a store with more links. term is 0 before the first.
+type handOff struct {
+	term uint64
+	at   time.Duration
+}
+
+func (c *cellController) isPinned() bool {
+	last := c.lastHandOff
+	return last.term != 0 && last.term != c.term.Number && c.loop.Now()-last.at < handOffPeriod
 }
 
 // controllerSearch is a cache that reaches other stores, but not the controller. Unlike silence, that

@@ -71,12 +71,12 @@ func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 	config.Policy.MergeDelay = cmp.Or(config.Policy.MergeDelay, settings.MergeDelay.Default)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, settings.VerifyInterval.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	metrics := newMetrics(config.Metrics)
+	metrics, lastHandOff := newMetrics(config.Metrics), &handOff{}
 	return func(term systemrange.Term) systemrange.Controller {
 		records := term.Records
 		term.Records = nil
 		env := &environment{
-			loop: &termLoop{Loop: loop}, term: term, hostConfig: config, config: config, metrics: metrics,
+			loop: &termLoop{Loop: loop}, term: term, hostConfig: config, config: config, metrics: metrics, lastHandOff: lastHandOff,
 			logger: config.Logger.With("controller", term.Cell, "term", term.Number), storage: &storage{target: term.Range},
 		}
 		return startHost(env, records)
@@ -93,6 +93,8 @@ type environment struct {
 	logger             *slog.Logger
 	metrics            *metrics
 	storage            *storage
+	// lastHandOff is shared by all controllers of the store.
+	lastHandOff *handOff
 }
 
 // getAddresses returns the stores of the controller's own system range, its host first.

@@ -136,7 +136,7 @@ func (s *scheduler) startPlan() {
 		LoadTargets: c.rootClient.loadTargets, IsScattering: c.uptime < c.pins.scatterEndsAt,
 		PeakLoad: s.peakLoad.get(), SaturatedLoad: s.saturatedLoad.get(),
 		IsOverloadLasting: s.overload.getDuration(c.uptime) >= lastingOverloadPeriod, IsDraining: !c.isInService(),
-		IsOverloadChronic: s.overload.getDuration(c.uptime) >= chronicOverloadPeriod,
+		IsOverloadChronic: s.overload.getDuration(c.uptime) >= chronicOverloadPeriod, IsControllerPinned: c.isPinned(),
 	}
 	summary.Stores, summary.Witnesses = c.departures.summarizeWithDeparted()
 	offers, waiters := s.offers, s.waiters
@@ -161,6 +161,9 @@ func (s *scheduler) startPlan() {
 		s.saturatedLoad.add(saturatedLoad, c.uptime, saturatedLoadPeriod)
 		s.overload.update(assessment.IsNearCapacity, c.uptime)
 		for _, action := range actions {
+			if action.Reason == placement.ForLinks {
+				*c.lastHandOff = handOff{c.term.Number, c.loop.Now()}
+			}
 			if action.Kind != placement.MigrateIn {
 				c.operator.startAction(action, summary.Total)
 			}

@@ -45,7 +45,7 @@ func (p *planner) repairReplicas() {
 // tryMoveController passes the cell's system range to a voter with a link to each store that only its leader does not reach.
 // Such a store would otherwise count as dead.
 func (p *planner) tryMoveController(r *Range) bool {
-	if !r.IsSystem || r.IsRoot {
+	if !r.IsSystem || r.IsRoot || p.IsControllerPinned {
 		return false
 	}
 	isMissedBy := func(id uint32) bool {
@@ -57,7 +57,7 @@ func (p *planner) tryMoveController(r *Range) bool {
 	candidates := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return isMissedBy(id) || len(p.getNode(id).UnreachableStores) > 0 })
 	successor := p.pickLeader(r, candidates)
 	if successor != 0 {
-		p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: successor})
+		p.addAction(Transfer, ForLinks, r, Placement{Stores: r.Stores, Leader: successor})
 	}
 	return successor != 0
 }

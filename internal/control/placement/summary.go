@@ -215,6 +215,8 @@ type Summary struct {
 	SaturatedLoad float64
 	// IsScattering means that an operator is assigning ranges to cells, as before a bulk load.
 	IsScattering bool
+	// IsControllerPinned keeps the controller on its store, even if another reaches more stores.
+	IsControllerPinned bool
 	// IsDraining means that all ranges go to MigrationTargets, and that nothing is balanced or migrates in.
 	IsDraining bool
 
@@ -257,6 +259,7 @@ type Reason string
 // The reasons for actions.
 const (
 	ForRepair    Reason = "repair"
+	ForLinks     Reason = "links"
 	ForDrain     Reason = "drain"
 	ForDiversity Reason = "diversity"
 	ForBalance   Reason = "balance"

@@ -2850,11 +2850,13 @@ func (x *HealthReport) GetHasFlappingWitnessLinks() bool {
 }
 
 type LinkHealth struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Status        HealthStatus           `protobuf:"varint,2,opt,name=status,proto3,enum=zephyr.wire.v1.HealthStatus" json:"status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Status  HealthStatus           `protobuf:"varint,2,opt,name=status,proto3,enum=zephyr.wire.v1.HealthStatus" json:"status,omitempty"`
+	// The store behind a link that is not down takes no part in Raft.
+	IsStoreUnhealthy bool `protobuf:"varint,3,opt,name=is_store_unhealthy,json=isStoreUnhealthy,proto3" json:"is_store_unhealthy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LinkHealth) Reset() {
@@ -2899,6 +2901,13 @@ func (x *LinkHealth) GetStatus() HealthStatus {
 		return x.Status
 	}
 	return HealthStatus_HEALTH_STATUS_UNSPECIFIED
+}
+
+func (x *LinkHealth) GetIsStoreUnhealthy() bool {
+	if x != nil {
+		return x.IsStoreUnhealthy
+	}
+	return false
 }
 
 type RangeLoad struct {
@@ -5578,11 +5587,12 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x06faults\x18\x02 \x03(\x0e2\x1a.zephyr.wire.v1.StoreFaultR\x06faults\x128\n" +
 	"\x18sync_latency_nanoseconds\x18\x03 \x01(\x03R\x16syncLatencyNanoseconds\x122\n" +
 	"\x15has_run_without_pause\x18\xf0\x01 \x01(\bR\x12hasRunWithoutPause\x12<\n" +
-	"\x1ahas_flapping_witness_links\x18\xf1\x01 \x01(\bR\x17hasFlappingWitnessLinks\"]\n" +
+	"\x1ahas_flapping_witness_links\x18\xf1\x01 \x01(\bR\x17hasFlappingWitnessLinks\"\x8b\x01\n" +
 	"\n" +
 	"LinkHealth\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x124\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\"\xd1\x02\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x1c.zephyr.wire.v1.HealthStatusR\x06status\x12,\n" +
+	"\x12is_store_unhealthy\x18\x03 \x01(\bR\x10isStoreUnhealthy\"\xd1\x02\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
