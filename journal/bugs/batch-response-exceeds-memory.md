@@ -21,7 +21,7 @@ Each row is one run of 5 s, with batches of 350 objects of 8 KB, nodes of 128 Mi
 | Proxy, escaped updates | 16,000 | 18,000 | 101 |
 | Proxy, escaped pages | 98,000 | 80,000 | 105 |
 
-Beside another job, the cache peaked at 117 MiB for escaped updates, at 118 MiB for compressed batches, and at 124 MiB for escaped pages on 64 connections.
+The case that found the first fix's loss, with 16 connections for 10 s, returned 320,000 objects, against 60,000 with that fix in the next run. Beside another job, the cache peaked at 117 MiB for escaped updates, at 118 MiB for compressed batches, and at 124 MiB for escaped pages on 64 connections.
 
 **Rejected on paper.** Reserving the copies before each get leaves room for one such batch at a time. A batch that waits for memory while it holds replies can deadlock with others, and keeps its part of the gate from quiet accounts. So an operation without memory is still refused, but before it is fetched.
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -196,6 +197,7 @@ type pausedBackend struct {
 }
 
 func (b pausedBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), tryStall admission.StallFunc) {
+	requests = slices.Clone(requests)
 	go func() {
 		time.Sleep(admission.MaxStandingWait)
 		for index := range requests {
@@ -216,13 +218,13 @@ func TestLargeBatchesOutlastAPauseOfTheirRange(t *testing.T) {
 			Register(mux, pausedBackend{answerRequest, pause})
 			s.handler = limitRequests(mux, nil)
 			var outcomes outcomeCounts
-			s.startCall(listPath, `{"bucket":"other"}`, &outcomes)
 			for index := range batchCount {
 				fields := fmt.Sprintf(`,"account":"%d","user_metadata":{"m":%q}`, index, strings.Repeat("v", 2000/(batchCount*batchCount)))
 				s.startCall(batchPath, formatSingleKindBatch("put", putCount, fields), &outcomes)
 			}
+			s.startCall(listPath, `{"bucket":"other"}`, &outcomeCounts{}) // It keeps the gate from being idle.
 			s.calls.Wait()
-			require.Equal(t, map[string]int{"ok": batchCount*putCount + 1}, outcomes.counts)
+			require.Equal(t, map[string]int{"ok": batchCount * putCount}, outcomes.counts)
 		})
 	}
 }
