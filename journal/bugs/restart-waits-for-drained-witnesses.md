@@ -26,11 +26,15 @@ for good excludes the second history, and `zephyr remove` is that order.
 
 **Cost.** If half of a cell's witnesses are stopped just before all its stores, the cell waits until one of them starts or they are removed. `status` names them.
 
-**Test.** `TestRestartedCellWaitsForDrainedWitnessesThatStopWithIt` shows the wait and its end.
+**Test.** `TestKnownBugRestartedCellWaitsForDrainedWitnesses` shows the wait and its end.
 
 **A shorter wait.** The retirement of a witness is such an order too, and it only waited for half the dead timeout. The controller now retires a drained witness
 as soon as its connection closes, or after 3 s of silence. That needs no new rule in the stores. After a stop of the process, the wait remains only if the stores
 stop within 2 s. A silent machine still took about 15 s, because the revocation waits for its leases. `TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped` shows it.
 
 The stores' list now drops a drained witness as soon as its revocation can no longer be cancelled, so a silent machine takes about 5 s. `TestRestartedCellDoesNotWaitForTheLeasesOfDrainedWitnesses` shows it.
-What remains is the time to notice the stop. The two histories above show that it is necessary, so the manual lists it with the necessary waits.
+What remains is the time to notice the stop.
+
+**It is still a bug.** The manual listed that time as necessary for a while, and a second reader undid that. The two histories bind only a design in which a drained witness keeps its ID.
+The same cancellation and rollback after its retirement are already beyond what the witnesses reveal, like those of `TestBeyondFaultModelReplacedWitnessesVerifyARolledBackCell`.
+So a controller could retire the witness before `zephyr drain` returns, and give it a new ID only after a cancellation. That design has not been built.

@@ -333,8 +333,8 @@ func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
 	}
 }
 
-// TestCancelledDrainHidesNoRollback has the other history, in which the running nodes have the same disks.
-func TestRestartedCellWaitsForDrainedWitnessesThatStopWithIt(t *testing.T) {
+// See journal/bugs/restart-waits-for-drained-witnesses.md.
+func TestKnownBugRestartedCellWaitsForDrainedWitnesses(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.controller.stop()
 	drained := s.GetNodes(1, simulation.RoleWitness)[:3]
@@ -373,7 +373,7 @@ func TestRestartedCellDoesNotWaitForDrainedWitnessesThatHadStopped(t *testing.T)
 	s.requireWriteWithin(leftKey, maxSkipDuration)
 }
 
-// The running nodes have the same disks as in TestRestartedCellWaitsForDrainedWitnessesThatStopWithIt.
+// The running nodes have the same disks as in TestKnownBugRestartedCellWaitsForDrainedWitnesses.
 func TestCancelledDrainHidesNoRollback(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	witnesses := s.GetNodes(1, simulation.RoleWitness)
