@@ -47,4 +47,6 @@ func TestKnownBugColdStartOfSmallMachinesFailsCalls(t *testing.T) {
 	failureCount := f.runPeriod("the cold start", 8*time.Second).failureCount
 	assert.Positive(t, failureCount)
 	assert.Less(t, f.runPeriod("after the cold start", 3*time.Second).failureCount, failureCount/20, "the bug lasts for up to 14 s, but fades")
+	f.runPeriod("the rest of the 14 s", 3*time.Second)
+	assert.Zero(t, f.runPeriod("after 14 s", 3*time.Second).failureCount)
 }

@@ -55,10 +55,7 @@ func TestFirstStatusOfAnotherCellWithoutAControllerListsAllNodes(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := simulation.NewCluster(1, simulation.Options{CellCount: 2, StoreCount: 4, CacheCount: 1})
 		t.Cleanup(cluster.Close)
-		service := startServiceOf(t, cluster, func(cluster *simulation.Cluster) {
-			cluster.RunFor(3 * time.Second)
-			killNodes(cluster, "store-2a", "store-2b", "store-2c")
-		})
+		service := startServiceOf(t, cluster, func(cluster *simulation.Cluster) { killNodes(cluster, "store-2a", "store-2b", "store-2c") })
 		isUpByName := map[string]bool{}
 		for _, n := range getStatuses(t, service)[1].Nodes {
 			isUpByName[n.Name] = n.IsUp
