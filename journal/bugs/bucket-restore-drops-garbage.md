@@ -28,8 +28,8 @@ so the backup's records count too, also in the restore of a cluster.
 
 The next test showed that this was one direction of three. A cell also goes back to objects that were deleted since the backup, whose entries the copy's queue has, or whose bytes the copy shares. And a running copy has only
 the entries of the keys that it has yet to load. The links between buckets are now symmetric, so the second of two lost cells finds them too. The command acknowledges the copy's entries, drops its own where the copy's
-queue has them, and keeps a range closed that shares live bytes, until `--allow-shared-bytes`. That test also found that a moved entry raised the target's versions by the gap of a recovery, so that a recovery which
-missed the move issued versions again. A moved entry now keeps only the low 24 bits of its revision, and one without a location is only removed.
+queue has them, and keeps a range closed that shares live bytes or has an unfinished copy, until `--allow-shared-bytes`. That test also found that a moved entry raised the target's versions by the gap of a recovery, so that a recovery which
+missed the move issued versions again. A moved entry now gets a revision of 24 bits, with an offset for its bucket, and one without a location is only removed.
 
 **Cost.** Files cannot delete a record, so keys with garbage entries are loaded through the log. Before version 6 no load deletes an entry, so they are still only removed.
 A cell's restore asks every working range of the other cells. If its backup has garbage, it needs the others too, or `--confirm-no-new-copies`. It opens the ranges of a bucket with copies last, and before version 6 it asks for the finalization if it must remove an entry.
@@ -37,6 +37,8 @@ A cell's restore asks every working range of the other cells. If its backup has 
 **What remains.** A taken key leaks its bytes if its entry was only removed and the other bucket then does not need it. No single range sees both buckets, and the alternative frees live bytes.
 `zephyr recover` from a replica that has missed the bucket's restore also brings the entries back. A recovered range serves at once, and its records of the copy are lost with the rest. A fix would have to keep it closed
 until a command has asked all other ranges, of which several are usually unavailable then. I have not built that.
+Three narrower cases of going back remain too. A cell's restore skips an unavailable range if its backup has neither garbage nor patches: an unrelated outage must not block every restore, and a front end that
+enqueues nothing has no entry to bring back. It does not search for copies without a record. And the restore of a cluster from a partial backup removes the entries, but does not refuse an original that is live again beside its copy.
 
 **Tests.** `TestCopyThatAClientTakesListsNoLocationOfTheOriginal`, `TestCopyThatAClientTakesListsNoLocationOfAConcurrentCopy`, `TestCellRestoreEnqueuesNoLocationOfACopy`,
 `TestCellRestoreRevivesNoObjectWhoseBytesACopyWouldFree`, `TestMovedGarbageRaisesNoVersionBeyondWhatARecoverySkips`, `TestRestoreRemovesTheGarbageThatACopyHasTakenOverDuringTheBackup`, `TestCopyOfABucketKeepsTheGarbageOfAKeyThatAClientTakes`, `TestCopyOfABucketGetsNoGarbageOfTheLocationsThatItHas`,

@@ -187,13 +187,21 @@ func TestCellRestoreEnqueuesNoLocationOfACopy(t *testing.T) {
 	}
 }
 
+func (c *testCluster) readRestoringCell(bucket, key string) (restoringCell uint32) {
+	require.NoError(c.t, c.connectLoader(nil).VisitRanges(newContext(c.t), keys.Encode(bucket, key), keys.Encode(bucket, key+"\x00"), func(target *wire.ImportTarget) error {
+		restoringCell = target.Range.RestoringCell
+		return nil
+	}))
+	return restoringCell
+}
+
 // Cell 2 goes back to a backup with three buckets that were deleted later, and then copied to cell 1.
 func TestCellRestoreRevivesNoObjectWhoseBytesACopyWouldFree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{Cells: 2, Caches: 1, EnableFaults: true, ExtraArguments: map[string][]string{localcluster.RoleStore: {"--witness-lease=2s"}}})
 	directory := t.TempDir()
 	url := "file://" + directory
-	c.runCommandLines("split m/k --cell 2", "split u/k", "put original/k --location first", "put texts/k --location second", "put videos/k --location third", "backup --to "+url,
+	c.runCommandLines("split m/k --cell 2", "put original/k --location first", "put texts/k --location second", "put videos/k --location third", "backup --to "+url,
 		"delete original/k --enqueue-previous", "delete texts/k --enqueue-previous", "delete videos/k --enqueue-previous",
 		"restore --bucket texts --as deleted --confirm-bytes-kept --from "+url, "delete deleted/k --enqueue-previous",
 		"restore --bucket videos --as clips --confirm-bytes-kept --from "+url)
@@ -201,7 +209,10 @@ func TestCellRestoreRevivesNoObjectWhoseBytesACopyWouldFree(t *testing.T) {
 	require.ElementsMatch(t, []string{"first", "second"}, c.listGarbageLocations())
 	c.loseCell(2)
 	restore := "restore --cell 2 --confirm-stopped --from " + url
-	c.requireRefusal(restore, "bucket videos of the backup refers to the same bytes as bucket clips")
+	c.requireRefusal(restore, "of the backup refers to the same bytes as bucket")
+	require.EqualValues(t, 2, c.readRestoringCell("videos", "k"))
+	c.runCommandLines("delete clips/k")
+	c.requireRefusal(restore, "bucket original of the backup refers to the same bytes as bucket interrupted")
 	c.runCommandLines(restore+" --allow-shared-bytes", "get original/k", "get texts/k", "get videos/k")
 	require.Empty(t, listAllGarbage(t, c.dialFirstCell(), client.ListGarbageRequest{}))
 }

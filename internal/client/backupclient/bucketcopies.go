@@ -139,10 +139,18 @@ func (r *bucketRestorer) findSharingBucket(ctx context.Context, buckets []string
 func (r *bucketRestorer) hasOpenSpan(ctx context.Context, bucket string) (isOpen bool, _ error) {
 	span := getBucketSpan(bucket, keys.Objects)
 	err := r.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
-		isOpen = isOpen || slices.ContainsFunc(target.ImportHistory.GetSpans(), func(record *wire.LoadedSpan) bool {
-			return record.Kind == importhistory.Open && string(record.Run.InputId) != unprovenInputID && span.Overlaps(storage.Span{Start: record.StartKey, End: record.EndKey})
-		})
+		isOpen = isOpen || slices.ContainsFunc(listLoadingSpans(target.ImportHistory), span.Overlaps)
 		return nil
 	})
 	return isOpen, err
+}
+
+// listLoadingSpans returns the spans of the claims and the unfinished imports in history.
+func listLoadingSpans(history *wire.ImportHistory) (spans []storage.Span) {
+	for _, record := range history.GetSpans() {
+		if record.Kind == importhistory.Open && string(record.Run.InputId) != unprovenInputID {
+			spans = append(spans, storage.Span{Start: record.StartKey, End: record.EndKey})
+		}
+	}
+	return spans
 }

@@ -23,6 +23,8 @@ type cellCopies struct {
 	// closed has the keys that this run loads, and surviving those of the open ranges that it has read. The restore of
 	// another lost cell reconciles its own keys.
 	closed, surviving importhistory.SpanSet
+	// loading has the surviving keys that an unfinished restore or import may still create.
+	loading           importhistory.SpanSet
 	allowsSharedBytes bool
 }
 
@@ -51,9 +53,11 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 		if !listing.hasOtherLostCell { // A listing can miss a range that is splitting or migrating.
 			spans = append(spans, listing.unreported...)
 		}
+	} else if len(listing.leaderless) > 0 {
+		fmt.Fprintf(l.Progress, "not asking %d unavailable ranges for restored copies, the first from %s\n", len(listing.leaderless), keys.Format(listing.leaderless[0].StartKey))
 	}
 	var mutex sync.Mutex
-	var surviving []storage.Span
+	var surviving, loading []storage.Span
 	links, restored := copyLinks{}, slices.Clone(closed)
 	err = bulkjob.ForEach(ctx, spans, maxLocalStreams, func(ctx context.Context, span storage.Span) error {
 		err := l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
@@ -64,6 +68,7 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 			defer mutex.Unlock()
 			rangeSpan := storage.Span{Start: target.Range.StartKey, End: target.SpanEnd}
 			links.addCopies(importhistory.ListCopies(target.ImportHistory, rangeSpan), rangeSpan)
+			loading = append(loading, listLoadingSpans(target.ImportHistory)...)
 			if surviving = append(surviving, rangeSpan); importhistory.IsCellRestored(target.ImportHistory) {
 				restored = append(restored, rangeSpan)
 			}
@@ -80,7 +85,7 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 			err = links.addBackupCopies(ctx, l.streamLoader, span)
 		}
 	}
-	return &cellCopies{links, importhistory.NewSpanSet(slices.Clone(closed)), importhistory.NewSpanSet(surviving), l.AllowsSharedCopies}, err
+	return &cellCopies{links, importhistory.NewSpanSet(slices.Clone(closed)), importhistory.NewSpanSet(surviving), importhistory.NewSpanSet(loading), l.AllowsSharedCopies}, err
 }
 
 // hasLinks reports whether openLinkedRanges must open the range with span.
@@ -112,14 +117,20 @@ func (c *cellCopies) checkBytesAreNotShared(ctx context.Context, loaded loadedRa
 	if c.allowsSharedBytes {
 		return nil
 	}
+	loader := loaded.loader.WithRecoveryCounts(nil)
 	for _, pair := range c.links.listPairs(loaded.span, c.surviving) {
+		isLoading := c.loading.Overlaps(pair.other)
 		for _, keyspace := range importer.UsageKeyspaces {
-			err := pair.visitSharedRecords(ctx, loaded.loader.WithRecoveryCounts(nil), keyspace, importer.UsageKeyspaces, func([]byte) error { return errStopped })
+			compared, remedy := pair, "you delete the latter without enqueue_previous, or "
+			if isLoading { // That bucket may get any location, and each one matches itself.
+				compared.other, remedy = pair.own, ""
+			}
+			err := compared.visitSharedRecords(ctx, loader, keyspace, importer.UsageKeyspaces, func([]byte) error { return errStopped })
 			if errors.Is(err, errStopped) {
 				bucket, _ := keys.Decode(pair.own.Start)
 				otherBucket, _ := keys.Decode(pair.other.Start)
 				return fmt.Errorf("bucket %s of the backup refers to the same bytes as bucket %s, so a write with enqueue_previous in one would free the bytes of the other; "+
-					"its ranges stay closed until you delete %[2]s without enqueue_previous, or --allow-shared-bytes confirms that no such write will be made", bucket, otherBucket)
+					"its ranges stay closed until %s--allow-shared-bytes confirms that no such write will be made", bucket, otherBucket, remedy)
 			} else if err != nil {
 				return err
 			}

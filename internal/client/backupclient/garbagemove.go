@@ -78,7 +78,7 @@ func (r *bucketRestorer) moveEntries(ctx context.Context, bucket string, entries
 
 // copyUnusedEntries checks again after the copy, because a restore that has begun meanwhile may have missed the entries here.
 func (r *bucketRestorer) copyUnusedEntries(ctx context.Context, bucket string, entries []garbageEntry, plan importer.Plan) error {
-	_, unused, err := r.divideEntries(ctx, renumberEntries(entries))
+	_, unused, err := r.divideEntries(ctx, renumberEntries(bucket, entries))
 	if err != nil || len(unused) == 0 {
 		return err
 	}
@@ -103,16 +103,19 @@ func (r *bucketRestorer) copyUnusedEntries(ctx context.Context, bucket string, e
 	return r.acknowledgeGarbage(ctx, r.TargetBucket, used)
 }
 
-// renumberEntries returns the entries for the target in ascending order. Only a location names the same bytes in another bucket.
-func renumberEntries(entries []garbageEntry) (renumbered []garbageEntry) {
+// renumberEntries returns the entries of bucket for the target in ascending order. Only a location names the same bytes in another
+// bucket. The offset keeps the revisions apart from those of a range that has had as many writes.
+func renumberEntries(bucket string, entries []garbageEntry) (renumbered []garbageEntry) {
 	for _, entry := range entries {
 		value, enqueuedAt := keys.DecodeGarbageValue(entry.value)
 		if modifiedAt, body := keys.SplitValue(value); len(keys.GetLocation(body)) > 0 {
-			revision := (entry.revision-1)%maxMovedRevision + 1
+			revision := (entry.revision+keys.Hash([]byte(bucket)))%maxMovedRevision + 1
 			renumbered = append(renumbered, garbageEntry{entry.key, revision, keys.AppendGarbageValue(nil, keys.AppendValue(nil, revision, modifiedAt, body), enqueuedAt.UnixNano())})
 		}
 	}
-	compareEntries := func(a, b garbageEntry) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.revision, b.revision)) }
+	compareEntries := func(a, b garbageEntry) int {
+		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.revision, b.revision))
+	}
 	slices.SortFunc(renumbered, compareEntries)
 	return slices.CompactFunc(renumbered, func(a, b garbageEntry) bool { return compareEntries(a, b) == 0 })
 }

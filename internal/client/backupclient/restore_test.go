@@ -199,3 +199,28 @@ func TestCellRestoreFailsIfAnotherLostCellMayHaveAllItsKeys(t *testing.T) {
 	require.ErrorContains(t, err, "another lost cell may have taken its keys")
 	require.Len(t, result.UnavailableSpans, 1)
 }
+
+// unavailableNetwork finds no leader.
+type unavailableNetwork struct{ importer.Network }
+
+func (unavailableNetwork) FindLeader(context.Context, []byte) (uint64, *wire.Member, error) {
+	return 0, nil, errors.New("the range is unavailable")
+}
+
+// readCopiesBesideUnavailableRange is the step of a cell's restore that asks the other ranges for copies.
+func readCopiesBesideUnavailableRange(t *testing.T, mayHaveGarbage, hasNoNewCopies bool) error {
+	options := RestoreOptions{Admin: lostCellAdmin{incompleteCells: []uint32{3}}, HasNoNewCopies: hasNoNewCopies, Progress: io.Discard}
+	options.Loader = &importer.Loader{Network: unavailableNetwork{}, Timeout: time.Minute}
+	restorer := &cellRestorer{streamLoader: newStreamLoader(options, nil, nil, nil), lostCell: 2, mayHaveGarbage: mayHaveGarbage}
+	_, err := restorer.readCopies(t.Context(), nil)
+	return err
+}
+
+func TestCellRestoreWithGarbageNeedsEveryRangeOrAConfirmation(t *testing.T) {
+	require.ErrorContains(t, readCopiesBesideUnavailableRange(t, true, false), "--confirm-no-new-copies")
+	require.NoError(t, readCopiesBesideUnavailableRange(t, true, true))
+}
+
+func TestKnownBugCellRestoreWithoutGarbageAsksNoUnavailableRangeForCopies(t *testing.T) {
+	require.NoError(t, readCopiesBesideUnavailableRange(t, false, false))
+}
