@@ -464,6 +464,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`import --recreate-deleted` undid the deletes that followed its start](bugs/recreation-undoes-later-deletes.md)
 - [A store that refused reads did not count as saturated](bugs/refused-reads-are-no-saturation.md)
 - [Refused snapshots delayed all others](bugs/refused-snapshots.md)
+- [A witness or cache stays down after its removal](bugs/removal-leaves-node-down.md)
 - [`remove` accepted a running store beside one broken link](bugs/remove-accepts-live-store.md)
 - [`remove --cell` trusted its endpoint](bugs/remove-cell-trusts-its-endpoint.md)
 - [`remove` refused the witnesses that `status` named](bugs/remove-refuses-awaited-witness.md)

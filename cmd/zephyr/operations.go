@@ -48,8 +48,8 @@ func newSplitCommand() *cobra.Command {
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove (NODE | --cell N)",
-		Short: "Declare a store, a witness or a cell lost for good",
-		Long: `Declare a store or witness lost for good. NODE is a name or a native address.
+		Short: "Declare a node or a cell lost for good",
+		Long: `Declare a store, witness or cache lost for good. NODE is a name or a native address.
 
 Restarted replicas stop waiting for the store, so writes that only it had are lost.
 Erase its disk before it starts again.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -117,6 +118,22 @@ func (s *cacheSet) removeDeadCaches() {
 		}
 		return isDead
 	})
+}
+
+// removeSilentCache ends the listing of the cache at address, if there is one, before its dead timeout. The
+// registration stays, because only its expiry makes the cache harmless.
+func (s *cacheSet) removeSilentCache(address string) error {
+	index := slices.IndexFunc(s.caches, func(cache *cacheNode) bool { return cache.node.Address == address })
+	if index < 0 {
+		return nil
+	}
+	name := getNodeName(s.caches[index].node)
+	if s.isServing(s.caches[index]) {
+		return fmt.Errorf(`%s has not been silent for %s; use "zephyr drain" to take a running cache out of service`, name, s.cell.config.SuspectTimeout)
+	}
+	s.caches = slices.Delete(s.caches, index, index+1)
+	s.cell.events.add("retire", 0, "an operator has removed cache %s", name)
+	return nil
 }
 
 func (s *cacheSet) isServing(cache *cacheNode) bool {

@@ -83,7 +83,7 @@ func (l *departureLog) recordDeparture(n *node) {
 		excessCount--
 		return true
 	})
-	if !n.isStore() && !n.IsDraining && !n.isRemovedByOperator {
+	if !n.isStore() && !n.IsDraining && !n.HasExited {
 		l.recordCrash(n.Node)
 	}
 }
@@ -106,6 +106,16 @@ func (l *departureLog) forgetCrash(n *wire.Node) (isChanged bool) {
 	oldCount := len(l.crashes)
 	l.crashes = slices.DeleteFunc(l.crashes, func(old crash) bool { return isSameNode(old.node, n) })
 	return len(l.crashes) < oldCount
+}
+
+// forgetWitnessCrash is forgetCrash for the current or departed witness with witnessID.
+func (l *departureLog) forgetWitnessCrash(witnessID uint32) (isChanged bool) {
+	for _, record := range slices.Concat(l.members.record.Members, l.members.record.DepartedMembers) {
+		if record.Id == witnessID && record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS {
+			return l.forgetCrash(record.Node)
+		}
+	}
+	return false
 }
 
 // isSameNode reports whether one of a and b counts as the successor of the other.

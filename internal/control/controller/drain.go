@@ -289,8 +289,14 @@ func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
 
 // handleRetireNode ends the ID of a node that an operator has declared lost.
 func handleRetireNode(c *cellController, r request, order *wire.RetireNode) {
-	if address := order.GetDepartedAddress(); address != "" && c.departures.forgetCrash(&wire.Node{Address: address}) {
-		c.members.save()
+	if address := order.GetDepartedAddress(); address != "" {
+		if err := c.caches.removeSilentCache(address); err != nil {
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
+			return
+		}
+		if c.departures.forgetCrash(&wire.Node{Address: address}) {
+			c.members.save()
+		}
 	}
 	if n := c.members.find(order.GetNodeId()); n != nil {
 		if !n.IsRevoking && c.liveness.isSendingHeartbeats(n) {
@@ -301,12 +307,14 @@ func handleRetireNode(c *cellController, r request, order *wire.RetireNode) {
 			c.drains.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
 			c.drains.findDrainOrder(n.Node.Address).RemovedNodeId = n.Id
 		}
-		n.isRemovedByOperator = true
 		c.members.retire(n, "an operator has removed it")
 		if !n.isStore() {
 			c.revoker.declareExited(n)
 		}
 		c.maintenance.endWindowsOf(n)
+	}
+	if c.departures.forgetWitnessCrash(order.GetNodeId()) { // The ID may have ended since the operator's status.
+		c.members.save()
 	}
 	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 }

@@ -132,7 +132,7 @@ func (v *revoker) probeLeaseHolders(n *node, cache *registration) {
 			}
 		})
 	}
-	probeAddress(peers.GetMember(n.getMember()), func() { n.HasExited = true })
+	probeAddress(peers.GetMember(n.getMember()), func() { v.finishRevocation(n, "the leases have run out, and it has exited") })
 	probeAddress(peers.GetMember(unfenced), func() { v.members.registry.recordFencedWitness(unfenced.Id) })
 	probeAddress(peers.Get(cache.Address), func() { cache.hasExited = true })
 	// A later process at the address shows itself by a registration, which it may not need by itself.
@@ -147,7 +147,8 @@ func probeExit(peer *rpc.Peer, done func(hasExited bool)) {
 	})
 }
 
-// declareExited takes an operator's word that the revoking witness n is gone.
+// declareExited takes an operator's word that the revoking witness n is gone. Nothing else sets HasExited,
+// so the controller that finishes the revocation can tell a removal from a crash.
 func (v *revoker) declareExited(n *node) {
 	n.HasExited = true
 	v.members.save()

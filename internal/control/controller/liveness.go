@@ -51,9 +51,8 @@ type node struct {
 	isUnverified bool
 
 	// For witnesses. Every roster from intentVersion on tells caches not to ask one that is revoking.
-	intentVersion       uint64
-	isProbing           bool
-	isRemovedByOperator bool
+	intentVersion uint64
+	isProbing     bool
 	// isRevocationCancellable means that a failed probe is the only reason for IsRevoking.
 	isRevocationCancellable bool
 	// haveLeasesRunOut means that only evidence is missing to finish the revocation.

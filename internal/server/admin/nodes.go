@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -38,6 +39,9 @@ func (s *service) Remove(
 	if err != nil {
 		return nil, err
 	}
+	if target.Role == "cache" {
+		return s.removeByAddress(ctx, target)
+	}
 	response := &zephyrv1.RemoveResponse{}
 	if target.Role == "store" {
 		err = s.declareLost(ctx, statuses, &wire.DeclareLost{StoreId: target.Id}, response)
@@ -63,11 +67,18 @@ func (s *service) Remove(
 // removeDepartedNode ends the listing of a node as dead after it has lost its ID. It then no longer holds up an upgrade.
 func (s *service) removeDepartedNode(ctx context.Context, departed cellNode) (*connect.Response[zephyrv1.RemoveResponse], error) {
 	if departed.State == "dead" {
-		order := &wire.Control_RetireNode{RetireNode: &wire.RetireNode{DepartedAddress: departed.Address}}
-		if _, err := s.callController(ctx, &wire.Control{Cell: departed.cell.Cell, Body: order}, electionTimeout); err != nil &&
-			connect.CodeOf(err) != connect.CodeInvalidArgument { // Version 5 keeps the entry only until its upgrade.
-			return nil, err
+		if response, err := s.removeByAddress(ctx, departed); connect.CodeOf(err) != connect.CodeInvalidArgument { // Version 5 records no removal.
+			return response, err
 		}
+	}
+	return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
+}
+
+// removeByAddress removes a node without an ID.
+func (s *service) removeByAddress(ctx context.Context, target cellNode) (*connect.Response[zephyrv1.RemoveResponse], error) {
+	order := &wire.Control_RetireNode{RetireNode: &wire.RetireNode{DepartedAddress: target.Address}}
+	if _, err := s.callController(ctx, &wire.Control{Cell: target.cell.Cell, Body: order}, electionTimeout); err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
 }
@@ -102,14 +113,21 @@ func (s *service) checkRemovable(ctx context.Context, statuses []*zephyrv1.CellS
 	case target.IsUp || target.Role == "store" && s.isStoreRunning(ctx, statuses, target.NodeStatus):
 		return connect.NewError(connect.CodeFailedPrecondition,
 			fmt.Errorf(`%s is alive; use "zephyr drain" to take it out of service`, target.Name))
-	case target.Role == "cache":
-		return connect.NewError(connect.CodeInvalidArgument,
-			fmt.Errorf("%s is a cache, which holds no data and leaves the cell by itself", target.Name))
-	case target.Id == 0 && !target.isAwaitedWitness():
+	case target.Role == "cache" && hasOutdatedController(target.cell):
+		return connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("a controller of an earlier release cannot remove the cache %s; upgrade the stores of cell %d first", target.Name, target.cell.Cell))
+	case target.Role != "cache" && target.Id == 0 && !target.isAwaitedWitness():
 		return connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("no reachable store knows the ID of %s: %s", target.Name, target.cell.Error))
 	}
 	return nil
+}
+
+// hasOutdatedController is false for a cell without a controller.
+func hasOutdatedController(cell *zephyrv1.CellStatus) bool {
+	return slices.ContainsFunc(cell.Nodes, func(n *zephyrv1.NodeStatus) bool {
+		return n.Role == "store" && n.IsUp && n.Name == cell.Controller && n.Release.GetSupportedVersion() < uint32(clusterversion.V6)
+	})
 }
 
 // isStoreRunning asks the store itself, which the controller suspects also while it catches up, and the other

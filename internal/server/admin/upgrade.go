@@ -118,8 +118,6 @@ func describeObstacle(status *zephyrv1.GetUpgradeStatusResponse, node *zephyrv1.
 	switch {
 	case node.Error != "" && (isFinalized || state == "drained"): // It has no data of the new version before it returns.
 		return ""
-	case node.Error != "" && node.Role == "cache" && state != "dead":
-		return `does not answer: start it, or run "zephyr remove" after the dead timeout`
 	case node.Error != "":
 		return `does not answer: start it, or run "zephyr remove"`
 	case node.Release.SupportedVersion < status.TargetVersion:

@@ -84,7 +84,7 @@ type AdminServiceClient interface {
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
 	// Drain marks a node or cell as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
-	// Remove declares a store, a witness or a cell lost for good. It is idempotent, and refuses what
+	// Remove declares a node or a cell lost for good. It is idempotent, and refuses what
 	// is alive. For a store it needs no controller.
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Maintenance prepares the stop of a machine or zone, if every range stays available without it, or ends that.
@@ -342,7 +342,7 @@ type AdminServiceHandler interface {
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
 	// Drain marks a node or cell as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
-	// Remove declares a store, a witness or a cell lost for good. It is idempotent, and refuses what
+	// Remove declares a node or a cell lost for good. It is idempotent, and refuses what
 	// is alive. For a store it needs no controller.
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Maintenance prepares the stop of a machine or zone, if every range stays available without it, or ends that.

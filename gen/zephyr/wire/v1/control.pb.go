@@ -3690,7 +3690,7 @@ func (x *ListRangesResponse) GetDownStore() string {
 type RetireNode struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Instead of node_id: a node that the status lists as dead, although it has no ID or registration any more.
+	// Instead of node_id: a silent cache, or a node that the status lists as dead although it has no ID any more.
 	// A controller of version 5 answers INVALID_ARGUMENT.
 	DepartedAddress string `protobuf:"bytes,2,opt,name=departed_address,json=departedAddress,proto3" json:"departed_address,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -5200,7 +5200,7 @@ type MemberRecord struct {
 	IsDraining  bool                   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The intent to revoke a witness. It gets no further lease.
 	IsRevoking bool `protobuf:"varint,5,opt,name=is_revoking,json=isRevoking,proto3" json:"is_revoking,omitempty"`
-	// No process has a lease of this revoking witness, by evidence or by the word of an operator.
+	// No process has a lease of this revoking witness, by the word of an operator. Versions 4 and 5 set it on evidence too.
 	HasExited bool `protobuf:"varint,40,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
 	// From version 5 on: only a failed probe has caused is_revoking, so a later controller may cancel it too.
 	HasFailedProbe bool `protobuf:"varint,170,opt,name=has_failed_probe,json=hasFailedProbe,proto3" json:"has_failed_probe,omitempty"`
