@@ -126,4 +126,7 @@ At 600,000 arrivals/s the generator of 721eff7e collected eight times in 300 s, 
 
 The checker is unchanged, and pages are still verified on the loops: 0.16% of the sends were over 2 ms late, and only one of the eight worst windows of [the traced run](time-budget.md#the-fourth-table) was the generator's.
 
+**160 bytes were too few.** Six runs of 300 s at 590,000 arrivals/s all had a bad second at 289 or 290 s, which is 97% of the trial. In a trial of 35 s at 110,000 arrivals/s, the generator allocated about 180 bytes per arrival and collected after 31 s. With 200 it did not collect.
+The reserve is now 200 bytes, of which the cap leaves 173 in the full run on 125 GiB. That run has not been repeated, so it is unproven that the bad second is gone.
+
 **A failure on the way:** `CloneVT` shares strings, so the in-memory target of the tests kept keys that the generator then overwrote. The adapter for blocking clients copies them now, because such a client may read a request after its timeout.

@@ -35,7 +35,7 @@ const (
 	heapHeadroomFactor = 4
 
 	// garbageBytesPerOperation exceeds what the native interface and the checker allocate for the main workload.
-	garbageBytesPerOperation = 160
+	garbageBytesPerOperation = 200
 	// A trial's garbage takes at most the usable memory divided by trialMemoryDivisor. A local cluster takes half.
 	trialMemoryDivisor = 4
 )
