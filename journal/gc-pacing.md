@@ -50,3 +50,29 @@ The typical cycle gains nothing, and the bad ones shrink. The write barriers slo
 
 **What remains.** With 1,400 MiB for all nodes a store collects every 11 s, so the random share separates the stores by only about a second. In a run of 50 s at 120,000 arrivals/s, two occasions on which all three collected within a second
 had three quarters of the slow gets, and backlogs of about 1 s. A single cycle left 2,000 slow gets instead of 40,000. Stores that take turns would avoid that.
+
+## Less garbage per operation
+At 590,000 arrivals/s each store of 672658b9 collected about every two minutes, so twice in a run of 300 s. Heap profiles showed what it allocates.
+The figures are for all three stores over 22 s, at 110,000 arrivals/s with a million keys, from second 52 of the load, in two alternating runs of each build. They leave out HTTP handlers and the one-time growth of the page cache and of a table writer's buffer.
+
+| Change | MB saved by itself | Kept |
+| --- | --- | --- |
+| A cache pools the operations of pages, and wraps no LIST in a message to find its account | 30 | yes |
+| A recycled put or delete keeps the memory of its `first_sent_at` | 26 | yes |
+| The decoder recycles LIST requests | 11 | yes |
+| The shards of the deduplication index keep their memory in chunks of 64 KiB when they grow (a333aebe) | 0 | no |
+| **In all** | From 237 and 255 to 175 and 178 | |
+
+The savings are those of each change's allocation sites in the same runs. 672658b9 allocated 242 and 253 MB, so the bug fixes between it and these changes added nothing.
+Server CPU per operation was 18.2 and 19.4 µs with 672658b9, 17.8 and 19.6 before these changes, and 17.6 and 20.0 with them. On that busy machine a difference of under 10% would not show.
+
+[At the full size](time-budget.md#the-scored-runs), e7194f98 allocated about 9 MB/s per store, and two collections of one store were 204 to 212 s apart. So a quiet run of 300 s has one collection per store. Marking still takes 27 to 47 ms, with a live heap of 230 to 295 MB.
+
+**The chunks were a wrong guess.** The index was a tenth of the first profiles, but those covered the 35 s in which it grows to its final size. Afterwards it allocates under 2 MB either way. During the growth it allocated 54 MB with chunks and 50 without, because a shard was smaller than a chunk at that rate.
+At the full rate they would save an estimated 70 MB once, for another indirection in each write. e7194f98 has them, and a later commit reverts them.
+
+**Not built:**
+- **An even spread of clients over a cache's loops.** Connections are assigned in turn already, and clients with an affinity move to the less loaded loops. Why the busiest loop stays 6 to 9 points above the mean was not measured.
+- **Fewer live pointers.** The largest parts of the live heap are byte buffers and tables without pointers, and no site had over an eighth of the objects.
+- **The rest of the garbage.** `crypto/tls` allocates 25 of the 175 MB, for each read of a record. The state of a range after each entry, the reply of a page, and the view of a scan take about 10 each. The last two would have to be recycled across threads.
+  A run without any collection would need about 5 MB/s.

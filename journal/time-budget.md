@@ -258,5 +258,30 @@ The first two rows had one machine, and a build with tracing. The next six had a
 | `721eff7e` | 20 s, seed 3 | 590,000 | 50,070 | 0.1% | met | 2.2 / 4.0 / 15 | 14 / 25 | 9 / 20 | 16.1 / 17.5 |
 | `629bea6d` | 210 s, seed 3 | 590,000 | 50,090 | 0.1% | met | 2.2 / 4.1 / 9.9 | 14 / 21 | 9 / 16 | 16.4 / 17.6 |
 
-**The 210 s were too short to decide.** In [six runs of 300 s](../docs/performance.md#caches-in-the-stores-processes), 672658b9, which has the code of 629bea6d, had a get p99 of 4.6, 5.4 and 4.4 ms, and 721eff7e one of 21, 4.8 and 4.8 ms. So both met the limits twice.
+**The 210 s were too short to decide.** In six runs of 300 s, 672658b9, which has the code of 629bea6d, had a get p99 of 4.6, 5.4 and 4.4 ms, and 721eff7e one of 21, 4.8 and 4.8 ms. So both met the limits twice.
 With every seed, the bad seconds of 672658b9 were at 70 to 83 s, 185 to 220 s and 289 s. The first two groups have the period of the stores' collections.
+
+| Build | Run | Arrivals/s | Per core | Steal | Limits | Get p50 / p99 / p99.9, ms | Write p99 / p99.9, ms | LIST p99 / p99.9, ms | Server / generator µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `721eff7e` | 300 s, seed 1 | 590,000 | 50,080 | 0.9% | **missed**, 34 errors | 2.7 / **21** / **102** | **78** / **455** | **71** / **471** | 17.5 / 19.6 |
+| `672658b9` | 300 s, seed 1 | 590,000 | 50,080 | 0.1% | met | 2.3 / 4.6 / 14 | 15 / 52 | 10 / 46 | 16.8 / 18.5 |
+| `721eff7e` | 300 s, seed 2 | 590,000 | 50,090 | 0.1% | met | 2.3 / 4.8 / 18 | 15 / 37 | 10 / 30 | 16.7 / 18.0 |
+| `672658b9` | 300 s, seed 2 | 590,000 | 50,090 | 0.1% | **missed** | 2.4 / **5.4** / 22 | 16 / 33 | 11 / 30 | 17.0 / 18.7 |
+| `721eff7e` | 300 s, seed 3 | 590,000 | 50,090 | 0.1% | met | 2.3 / 4.8 / 20 | 16 / 46 | 10 / 38 | 16.7 / 18.2 |
+| `672658b9` | 300 s, seed 3 | 590,000 | 50,090 | 0.1% | met | 2.3 / 4.4 / 11 | 15 / 23 | 10 / 18 | 16.8 / 18.4 |
+
+**With [less garbage](gc-pacing.md#less-garbage-per-operation),** e7194f98 took turns with short runs of 672658b9 on another machine of the family 25. It met the limits twice too, so the target is still missed.
+
+| Build | Run | Arrivals/s | Per core | Steal | Limits | Get p50 / p99 / p99.9, ms | Write p99 / p99.9, ms | LIST p99 / p99.9, ms | Server / generator µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `672658b9` | 20 s, seed 1 | 590,000 | 50,080 | 1.0% | **missed** | 2.4 / **6.3** / **54** | **88** / **164** | **84** / **162** | 16.5 / 18.6 |
+| `e7194f98` | 300 s, seed 1 | 590,000 | 50,080 | 3.6% | **missed** | 2.5 / **43** / **160** | **109** / **283** | **105** / **258** | 17.3 / 18.7 |
+| `672658b9` | 20 s, seed 2 | 590,000 | 50,100 | 0.3% | met | 2.3 / 4.0 / 14 | 14 / 24 | 9 / 22 | 16.2 / 18.2 |
+| `e7194f98` | 300 s, seed 2 | 590,000 | 50,090 | 0.1% | met | 2.3 / 4.3 / 7.7 | 15 / 46 | 10 / 36 | 16.7 / 18.1 |
+| `672658b9` | 20 s, seed 3 | 590,000 | 50,080 | 0.1% | met | 2.3 / 3.9 / 6.9 | 17 / 24 | 10 / 18 | 16.2 / 18.2 |
+| `e7194f98` | 300 s, seed 3 | 590,000 | 50,080 | 0.1% | met | 2.3 / 4.5 / 13 | 16 / 25 | 10 / 19 | 17.0 / 18.5 |
+
+- **Seed 1** had a backlog from second 19 to 38, before any store's first collection. The guest's CPUs waited 225 s for the host in that run, and under 5 s in each of the other two. Steal was not recorded by the second, so that it caused this backlog is likely and unproven. The run was not repeated.
+- **Seeds 2 and 3** each had four seconds with a get p99 over 8 ms. Each store collected once, and those were the seconds 129, 132 and 139 with seed 2. With seed 3 they were 138 and 145, in which two stores collected, and second 244 has no known cause.
+- **Second 290** was bad with every seed, and is probably [the generator's collection](benchmark-generator.md#no-collection-in-a-trial).
+- **The gain in the p99 is not established.** It was 4.3 and 4.5 ms with the seeds that had 5.4 and 4.4, in single runs on different machines.
