@@ -52,7 +52,7 @@ type index struct {
 // shard is an open-addressing multiset.
 type shard struct {
 	mutex     sync.Mutex
-	slots     slotArray
+	slots     []slot
 	usedCount int
 }
 
@@ -63,12 +63,12 @@ type sequenceWindow struct{ first, next atomic.Uint64 }
 func (s slot) getLowestSequence(first uint64) uint64 { return first + (uint64(s)-first)&sequenceMask }
 
 func (s *shard) getHome(content slot) int {
-	home, _ := bits.Mul64(uint64(content)&^sequenceMask, uint64(s.slots.length))
+	home, _ := bits.Mul64(uint64(content)&^sequenceMask, uint64(len(s.slots)))
 	return int(home)
 }
 
 func (s *shard) getNext(position int) int {
-	if position++; position < s.slots.length {
+	if position++; position < len(s.slots) {
 		return position
 	}
 	return 0
@@ -76,10 +76,10 @@ func (s *shard) getNext(position int) int {
 
 func (s *shard) addSlot(content slot) {
 	position := s.getHome(content)
-	for *s.slots.getSlot(position) != 0 {
+	for s.slots[position] != 0 {
 		position = s.getNext(position)
 	}
-	*s.slots.getSlot(position) = content
+	s.slots[position] = content
 	s.usedCount++
 }
 
@@ -89,8 +89,8 @@ func (x *index) prefetchSlot(f fingerprint) {
 	s := &x.shards[f%shardCount]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.slots.length > 0 {
-		prefetch.ForWrite(s.slots.getSlot(s.getHome(slot(f))))
+	if len(s.slots) > 0 {
+		prefetch.ForWrite(&s.slots[s.getHome(slot(f))])
 	}
 }
 
@@ -99,7 +99,7 @@ func (x *index) insert(f fingerprint, sequence uint64) {
 	s := &x.shards[f%shardCount]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.usedCount >= s.slots.length*13/16 {
+	if s.usedCount >= len(s.slots)*13/16 {
 		x.rebuildShard(int(f % shardCount))
 	}
 	s.addSlot(slot(uint64(f)&^sequenceMask | sequence&sequenceMask))
@@ -110,8 +110,8 @@ func (x *index) findSequences(f fingerprint) (sequences []uint64) {
 	s := &x.shards[f%shardCount]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for position := s.getHome(slot(f)); s.slots.length > 0 && *s.slots.getSlot(position) != 0; position = s.getNext(position) {
-		if content := *s.slots.getSlot(position); (content^slot(f))>>sequenceBits == 0 {
+	for position := s.getHome(slot(f)); len(s.slots) > 0 && s.slots[position] != 0; position = s.getNext(position) {
+		if content := s.slots[position]; (content^slot(f))>>sequenceBits == 0 {
 			for sequence := content.getLowestSequence(x.window.first.Load()); sequence < x.window.next.Load(); sequence += 1 << sequenceBits {
 				sequences = append(sequences, sequence)
 			}
@@ -126,21 +126,19 @@ func (x *index) rebuildShard(shardIndex int) {
 	scratch := scratchPool.Get().(*[]slot)
 	defer scratchPool.Put(scratch)
 	live := (*scratch)[:0]
-	for _, chunk := range s.slots.chunks {
-		for _, content := range chunk {
-			if content != 0 && content.getLowestSequence(first) < next {
-				live = append(live, content)
-			}
+	for _, content := range s.slots {
+		if content != 0 && content.getLowestSequence(first) < next {
+			live = append(live, content)
 		}
 	}
 	// The shards start with different sizes, or they would all grow at the same moment.
 	slotCount := max(len(live)*RecordBytes/slotBytes, minSlotCount+minSlotCount/2*shardIndex/shardCount)
-	if growth := slotCount - s.slots.length; max(growth, -growth) > slotCount/resizeDivisor {
+	if growth := slotCount - len(s.slots); max(growth, -growth) > slotCount/resizeDivisor {
 		x.slotCount.Add(int64(growth))
+		s.slots = make([]slot, slotCount)
 	} else {
-		slotCount = s.slots.length
+		clear(s.slots)
 	}
-	s.slots.resetSlots(slotCount)
 	s.usedCount, *scratch = 0, live
 	for _, content := range live {
 		s.addSlot(content)
