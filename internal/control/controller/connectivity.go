@@ -65,6 +65,11 @@ func (m *membership) listLinkedStores(store *node) (ids []uint32) {
 	return ids
 }
 
+// hasUnknownHolders is placement.Node.HasUnknownHolders.
+func (m *membership) hasUnknownHolders(store *node) bool {
+	return !store.hasConnected && len(m.listLinkedStores(store)) > 0 && slices.ContainsFunc(m.nodes, func(n *node) bool { return len(n.holderIDs) > 0 })
+}
+
 // handOffPeriod is the time in which a store hands off the controller for its links in only one term. A store reports
 // only the links to those with which it shares a range, so the successor may miss another store, and hand it back.
 const handOffPeriod = 10 * time.Minute

@@ -262,6 +262,7 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 		}
 		if m.cell != nil { // A StatusCollector has no controller.
 			summary.LinkedStores, summary.IsRevocationBlocked = m.listLinkedStores(n), m.cell.revoker.isBlocked(n)
+			summary.HasUnknownHolders = m.hasUnknownHolders(n)
 		}
 		summary.Holders = slices.DeleteFunc(slices.Clone(n.holderIDs), func(id uint32) bool { return m.find(id) == nil })
 		summary.SilentHolders, summary.RetiredHolderCount = n.silentHolderIDs, len(n.holderIDs)-len(summary.Holders)

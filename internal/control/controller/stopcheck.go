@@ -47,8 +47,16 @@ func (k *stopCheck) findObstacle() string {
 	isAvailableAfter := func(id uint32) bool { return k.isAvailable(id) && !k.isStopped(id) }
 	losesHolders := func(id uint32) bool {
 		n := c.members.find(id)
-		return n != nil && (slices.ContainsFunc(n.previousHolderIDs, k.isStopped) ||
-			slices.ContainsFunc(n.holderIDs, k.isStopped) && 2*n.countAvailableHolders(isAvailableAfter) <= len(n.holderIDs))
+		switch {
+		case n == nil:
+			return false
+		case c.members.hasUnknownHolders(n):
+			return slices.ContainsFunc(c.members.nodes, func(other *node) bool { return other.isStore() && k.isStopped(other.Id) })
+		case !slices.ContainsFunc(n.holderIDs, k.isStopped):
+			return slices.ContainsFunc(n.previousHolderIDs, k.isStopped)
+		}
+		// A store that runs out of the controller's reach cannot report its silent holders.
+		return 2*n.countAvailableHolders(isAvailableAfter) <= len(n.holderIDs) || len(n.previousHolderIDs) > 0 || len(c.members.listLinkedStores(n)) > 0
 	}
 	losesWitnesses := func(r *placement.Range) bool {
 		return k.topology.LacksRecoveryWitnesses(r, isAvailableAfter) && !k.topology.LacksRecoveryWitnesses(r, k.isStopped)

@@ -96,7 +96,9 @@ func (t *Topology) LacksRecoveryWitnesses(r *Range, isWorking func(id uint32) bo
 // does not reach, if its leader or a follower says so. Those stores still count as down for the replication.
 func (t *Topology) AssessPresentRange(r *Range, replicationFactor int, isWorking func(id uint32) bool) Health {
 	health := t.AssessRange(r, replicationFactor, isWorking)
-	isFollowed := len(t.getNode(r.Leader).LinkedStores) > 0 && slices.ContainsFunc(r.Followers, isWorking)
+	// Such a leader cannot report the witnesses that block it, so none is revoked for it.
+	isFollowed := len(t.getNode(r.Leader).LinkedStores) > 0 && slices.ContainsFunc(r.Followers, isWorking) &&
+		(r.IsSystem || len(slices.DeleteFunc(slices.Clone(r.Witnesses), isWorking)) < routing.WitnessQuorum)
 	if !isFollowed && (health.IsLeaderless || health.CanCommit()) {
 		return health
 	}
@@ -153,7 +155,8 @@ func (n *Node) mayReach(id uint32) bool {
 
 // canProtect is the controller's view of recovery.HolderTally.HasQuorum. It holds for a store without holders.
 func (n *Node) canProtect(isWorking func(id uint32) bool) bool {
-	return n.reachesQuorumOf(n.Holders, n.RetiredHolderCount, isWorking) && n.reachesQuorumOf(n.PreviousHolders, n.RetiredPreviousHolderCount, isWorking)
+	return !n.HasUnknownHolders && n.reachesQuorumOf(n.Holders, n.RetiredHolderCount, isWorking) &&
+		n.reachesQuorumOf(n.PreviousHolders, n.RetiredPreviousHolderCount, isWorking)
 }
 
 func (n *Node) reachesQuorumOf(holders []uint32, retiredCount int, isWorking func(id uint32) bool) bool {

@@ -66,6 +66,8 @@ type Node struct {
 	// RetiredHolderCount counts its other holders.
 	Holders, SilentHolders []uint32
 	RetiredHolderCount     int
+	// HasUnknownHolders means that the store has LinkedStores and probably holders, but has never reported to this controller.
+	HasUnknownHolders bool
 	// These are the same for the holders that the store still needs during a change of them.
 	PreviousHolders            []uint32
 	RetiredPreviousHolderCount int
