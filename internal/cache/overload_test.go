@@ -59,7 +59,7 @@ func TestOverloadKeepsGoodputAndShedsOnlyTheFlood(t *testing.T) {
 	require.Equal(t, len(light), h.countSuccesses(light))
 	require.Greater(t, h.countSuccesses(flood), capacityPerMillisecond*durationMilliseconds*9/10)
 	require.Less(t, getMaxLatency(flood), maxAge)
-	require.Less(t, getMaxLatency(light[len(light)*9/10:]), 150*time.Millisecond, "the excess waits in the cache, where light passes it")
+	require.Less(t, getMaxLatency(light[len(light)*9/10:]), 120*time.Millisecond, "the excess waits in the cache, where light passes it")
 }
 
 // The stores need over 1.5 s for each burst, which is beyond every limit on a wait but the deadline.

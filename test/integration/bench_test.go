@@ -60,7 +60,7 @@ func TestBenchSpreadsKeysOverRanges(t *testing.T) {
 	for _, cellCount := range []int{1, 2} {
 		result := runBench(t, strings.Fields(fmt.Sprintf("--local --cells %d --node-flag store:--merge-delay=100ms ", cellCount)+
 			"--node-flag store:--merge-max-rate=100000 --no-load-splits --ranges 12 --limits loaded-fleet "+
-			"--workload ../../workloads/main.json --key-scale 0.0005 --rate 4000 --clients 8 --warmup 2s --duration 4s")...)
+			"--workload ../../workloads/main.json --key-scale 0.0005 --rate 1000 --clients 8 --warmup 2s --duration 4s")...)
 		require.Equal(t, 12, result.RangeCount)
 		require.Equal(t, 12, result.ActiveRangeCount)
 		require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)

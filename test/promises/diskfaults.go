@@ -36,7 +36,8 @@ func (i *injector) wipeStore() error {
 
 func (i *injector) rollBackStore() error {
 	r := i.pickUserRange()
-	name := i.pickStore(r, r.Voters) // A store without a replica loses nothing, and keeps its ID.
+	name := i.pickStore(r, i.pickNodes(r.Cell, localcluster.RoleStore))
+	isVoter := slices.ContainsFunc(buildProbes(i.ranges), func(p *probe) bool { return slices.Contains(p.target.Voters, name) })
 	if err := i.cluster.SaveDisk(name); err != nil {
 		return err
 	}
@@ -45,12 +46,29 @@ func (i *injector) rollBackStore() error {
 	// After a restart of all nodes, only the durable positions on the peers' disks reveal the rollback.
 	restartsAll := i.random.IntN(2) == 0
 	i.logAction("roll back %s, restarting all nodes %t", name, restartsAll)
-	return i.replaceDisk(name, func(string) error {
+	restore := func(string) error {
 		if err := errors.Join(i.cluster.RestoreDisk(name), i.syncDisk(name)); err != nil || !restartsAll {
 			return err
 		}
 		return i.killAllNodes()
-	})
+	}
+	if isVoter {
+		return i.replaceDisk(name, restore)
+	}
+	// A store without a replica may lose the positions that it holds for others, or nothing.
+	oldID, err := i.waitForNodeID(name)
+	if err := errors.Join(err, restore(name), i.restartNode(name)); err != nil {
+		return err
+	}
+	i.allowKeptID(name, oldID)
+	return nil
+}
+
+// allowKeptID waits for the new ID of a rolled-back store, which may keep its ID if no other node has a later durable position.
+func (i *injector) allowKeptID(name string, oldID uint32) {
+	if i.waitForNewID(name, oldID, durablePositionTimeout) != nil {
+		i.report.addCount(groupProbes, "ID kept after a rollback", 1)
+	}
 }
 
 // startWrites sends a write to each range of the named store. A store with only imported keys is
@@ -73,10 +91,7 @@ func (i *injector) rollBackStoreWithPeersAway() error {
 	if age >= detectedRollbackAge {
 		return i.waitForNewID(name, oldID, progressTimeout)
 	}
-	// A store may keep its ID if no other node has a later durable position.
-	if i.waitForNewID(name, oldID, durablePositionTimeout) != nil {
-		i.report.addCount(groupProbes, "ID kept after a rollback", 1)
-	}
+	i.allowKeptID(name, oldID)
 	return nil
 }
 

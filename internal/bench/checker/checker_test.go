@@ -132,6 +132,15 @@ func TestInterleavings(t *testing.T) {
 			s.BeginDelete(s.key)
 			s.EndPut(s.beginUpdate(value), OutcomeConditionFailed, 0)
 		}},
+		{"stored value may have enqueued locations", noViolation, func(s script) {
+			object := newObject(s.key.GetPreloadWrite(), 1)
+			object.Key = ""
+			value, _ := object.MarshalVT()
+			s.get(keys.EnqueuedLocations("12345678").AppendField(value))
+		}},
+		{"public object with enqueued locations", KindCorruptValue, func(s script) {
+			s.get(keys.EnqueuedLocations("12345678").AppendField(s.put(OutcomeApplied, 5)))
+		}},
 		{"truncated value", KindCorruptValue, func(s script) {
 			value := s.put(OutcomeApplied, 5)
 			s.get(value[:len(value)-1])

@@ -9,7 +9,7 @@ import (
 // object's other fields identify. The caller must check that the put was to the expected key.
 func decodeObject(account keyspace.Account, encoded []byte) (key []byte, seen observation) {
 	var fields keyspace.Fields
-	hasUnexpectedField := false
+	hasUnexpectedField, hasEnqueuedLocations := false, false
 	reader := keys.FieldReader{Rest: encoded}
 	for reader.ReadNext() {
 		switch reader.Number {
@@ -29,11 +29,15 @@ func decodeObject(account keyspace.Account, encoded []byte) (key []byte, seen ob
 			name, value, isValid := keys.DecodeMapEntry(reader.Data)
 			hasUnexpectedField = hasUnexpectedField || !isValid || string(name) != keyspace.MetadataName
 			fields.UserMetadata = value
-		case keys.ModifiedAtField, keys.EnqueuedLocationsField:
+		case keys.EnqueuedLocationsField:
+			hasEnqueuedLocations = true
+		case keys.ModifiedAtField:
 		default:
 			hasUnexpectedField = true
 		}
 	}
+	// Only a stored value, which has no key, may have them. In a public object they would have leaked.
+	hasUnexpectedField = hasUnexpectedField || hasEnqueuedLocations && key != nil
 	if !reader.IsMalformed && !hasUnexpectedField {
 		seen.write, seen.isIdentified = account.IdentifyWrite(&fields)
 	}

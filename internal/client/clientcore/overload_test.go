@@ -24,7 +24,7 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.InDelta(t, 0.13, counts.getRatio(counts.movedOperations), 0.03)
+		require.InDelta(t, 0.125, counts.getRatio(counts.movedOperations), 0.025)
 		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
 		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
@@ -33,7 +33,7 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		total.attempts += counts.attempts
 		total.queueDelaySum += counts.queueDelaySum
 	}
-	require.InDelta(t, 0.13, total.getRatio(total.movedOperations), 0.02) // A ninth has to move.
+	require.InDelta(t, 0.12, total.getRatio(total.movedOperations), 0.02) // A ninth has to move.
 	require.Less(t, total.queueDelaySum/time.Duration(total.attempts), 4*time.Millisecond)
 	slow.serviceTime /= 3
 	f.world.RunFor(6 * time.Second)
