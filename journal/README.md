@@ -145,6 +145,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## Tests, benchmarks and reviews
 
 - [The simulation](simulation.md)
+- [Progress during lasting faults, and the controller's verdicts](lasting-faults.md)
+- [A second reading of changed tests](test-strictness.md)
 - [An independent check of the promises](promise-check.md)
 - [The last checks of the fourth release](final-checks.md)
 - [Design review](design-review.md)
@@ -236,11 +238,13 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A chosen bucket name shared another account's queue in a client](bugs/client-hashes-accounts-with-public-key.md)
 - [A client failed for good after nine adjacent cells were removed](bugs/client-keeps-span-of-removed-cell.md)
 - [The Go client started calls that had expired](bugs/client-starts-expired-calls.md)
+- [A client stays with its only listed cache after that is cut off](bugs/client-stays-with-cut-off-cache.md)
 - [Errors outlasted a flood because two waits in the client added up](bugs/client-waits-add-up.md)
 - [A Go client kept the routing of an isolated cache](bugs/client-watches-isolated-cache.md)
 - [Garbage collectors starved all other requests of a cache with a low limit](bugs/collectors-starve-progress-check.md)
 - [The commands weakened a write's protection](bugs/command-write-flags.md)
 - [A commented-out certificate prevented a node's start](bugs/commented-certificate-prevents-start.md)
+- [The only voter with enough links does not take over](bugs/connected-voter-does-not-take-over.md)
 - [One sender could hold all connections](bugs/connection-lockout.md)
 - [A connection to the wrong witness blocked writes for good](bugs/connection-to-another-witness.md)
 - [One busy key or unavailable range stalled a consumer](bugs/consumer-stalls-behind-one-span.md)

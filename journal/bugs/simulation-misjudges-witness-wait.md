@@ -8,4 +8,6 @@
 
 **Fix.** A verifier must also be a voter in one of the waiting store's descriptors. The product is unchanged, and the table of outages has the wait.
 
-**Test.** At `721eff7e` the seed fails, and with only this change it passes. Later changes have shifted the seed's events.
+**Test.** At `721eff7e` the seed fails, and with only this change it passes. Later changes have shifted the seed's events, and it still passes.
+
+**Second reading.** The check excuses one more state, in which the only verified store is one that the waiting store cannot know to ask. The table of outages has that wait, and every store that it does ask still counts. So the check is as strict.

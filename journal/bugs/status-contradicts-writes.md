@@ -12,11 +12,12 @@
 
 **Bugs of the fix.** An independent model-run test found that the controller moved between two voters every 5 s, if each had lost a link that it does not report. A store now hands off in only one term per 10 minutes.
 The simulation found that a silent store with a stalled disk counted as running, so a link's report now says whether the other store is healthy.
+It also found that such a leader cannot report the witnesses that block it, so its range counts only while two of them work. And a store that has never reported its position holders counts as lacking them.
 And a cache that collects the status of a cell without a controller uses the same summary of members, and crashed on the missing controller. Two integration tests showed that, minutes after the unit tests and the simulation had passed.
 
 **Tests.** `TestRangeThatWaitsForABlockedRevocationIsListedAsUnavailable`, `TestRangeThatServesThroughStoresCutOffFromTheControllerIsListedAsServing`, `TestControllerLeavesAStoreThatDoesNotReachAnother` and `TestMembersWithoutAControllerCanBeSummarized`.
 
 ## What remains
 
-If the controller cannot move and reaches no voter that hears the leader, it has no report of the range. It also counts a restarted store as down for all ranges until each has recovered. Both err towards an alarm.
+If the controller cannot move and reaches no voter that hears the leader, it has no report of the range. It also counts a restarted store as down for all ranges until each has recovered. Both err towards an alarm. A range that needs such a store is not repaired either.
 A fix would relay heartbeats through other stores, which is a new protocol. `TestKnownBugRangeIsListedAsUnavailableWhileTheControllerReachesNoneOfItsVoters` shows the first case.

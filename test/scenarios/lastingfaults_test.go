@@ -253,6 +253,24 @@ func TestUnreachedStoreWithAStalledDiskCountsInNoRange(t *testing.T) {
 	voters[1].Kill()
 }
 
+// The range serves through a voter that has just three holders left, which the controller does not know.
+func TestMaintenanceKeepsTheHoldersOfAVoterThatTheControllerDoesNotReach(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 7})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	index := slices.IndexFunc(stores[3:], func(store *node) bool { return slices.Contains(store.ListPositionHolders(), s.getControllerStore()) })
+	unreached := stores[3+index]
+	holders := slices.DeleteFunc(unreached.ListPositionHolders(), func(holder *node) bool { return slices.Contains(stores[:3], holder) })
+	others := slices.DeleteFunc(slices.Clone(stores[3:]), func(store *node) bool { return store == unreached || store == holders[0] })
+	s.requireSuccess(s.startMove(leftKey, unreached, others[0], others[1]))
+	s.RunFor(settleDelay)
+	s.setLinkPartition(s.getControllerStore(), unreached, true)
+	s.RunFor(4 * time.Second)
+	holders[1].CutPower()
+	s.RunFor(8 * time.Second)
+	require.True(t, s.takesWrite(leftKey))
+	s.requireRefusal(forMachine(holders[0].Machine), "would lack")
+}
+
 // The dead holder makes the stores give up their holders, which they cannot finish beside two maintenances.
 func TestMaintenanceKeepsThePreviousHoldersOfAStore(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 6})
@@ -285,4 +303,53 @@ func TestKnownBugRangeIsListedAsUnavailableWhileTheControllerReachesNoneOfItsVot
 	s.RunFor(20 * time.Second)
 	require.True(t, s.takesWrite(leftKey))
 	require.False(t, s.isListedAsServing(leftKey))
+}
+
+// The middle voter could commit with all three, but it reaches only two of its holders, and the leader only that voter.
+func TestKnownBugOnlyVoterWithEnoughLinksDoesNotTakeOver(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 6})
+	leader, middle, distant := s.getReplicas(leftKey)
+	for _, holder := range s.getSpareStores(leftKey) {
+		s.setLinkPartition(middle, holder, true)
+	}
+	s.setLinkPartition(leader, distant, true)
+	s.startWrite(s.writer, s.newWrite(leftKey))
+	s.interceptors = nil
+	s.requireNoWrite(leftKey, 25*time.Second)
+}
+
+func TestVoterThatHasNeverReportedItsHoldersDoesNotCountAsProtected(t *testing.T) {
+	s, voters := newScenarioWithDistantRange(t)
+	for _, other := range s.getSpareStores(leftKey) {
+		s.setLinkPartition(other, voters[1], true)
+	}
+	restartNodes(s.getControllerStore())
+	s.RunFor(5 * time.Second)
+	voters[2].CutPower()
+	s.requireNoWrite(leftKey, 10*time.Second)
+	require.False(t, s.isListedAsServing(leftKey))
+}
+
+func TestRangeOfAnUnreachedLeaderWithOneWitnessIsNotListedAsServing(t *testing.T) {
+	s, voters := newScenarioWithDistantRange(t)
+	s.setLinkPartition(s.getControllerStore(), voters[0], true)
+	s.RunFor(8 * time.Second)
+	cutPower(s.GetNodes(1, simulation.RoleWitness)[:2])
+	s.requireNoWrite(leftKey, 5*time.Second)
+	require.False(t, s.isListedAsServing(leftKey))
+}
+
+func TestKnownBugClientStaysWithItsOnlyListedCacheThatIsCutOff(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	client := s.NewClient()
+	s.sendDrain(&zephyrv1.DrainRequest{Node: s.writerCache.Name})
+	s.RunFor(5 * time.Second)
+	require.NoError(t, client.PutAndWait(leftKey))
+	s.SetIsolated(s.readerCache, true)
+	s.sendDrain(&zephyrv1.DrainRequest{Node: s.writerCache.Name, Cancel: true})
+	s.RunFor(15 * time.Second)
+	s.putValue(leftKey)
+	for range 5 {
+		require.NotNil(t, s.attemptWrite(client, s.newWrite(leftKey)))
+	}
 }

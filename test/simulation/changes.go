@@ -21,6 +21,8 @@ type changer struct {
 	gap     simloop.Interval
 	changes []func(*changer, *wire.Route)
 	drained []*Node
+	// sparesCaches is for a run whose faults may hit the last cache that is not drained.
+	sparesCaches bool
 	// drainCallCount is the number of drain requests without a reply.
 	drainCallCount int
 	isStopped      bool
@@ -57,7 +59,8 @@ func (c *changer) scheduleChange() {
 func (c *changer) cancelDrains() error {
 	// A drain request that is still looking for the controller must not overtake its cancellation.
 	c.RunUntil(func() bool { return c.drainCallCount == 0 }, operatorTimeout)
-	for _, node := range slices.DeleteFunc(c.drained, func(node *Node) bool { return node.isDestroyed }) {
+	c.drained = slices.DeleteFunc(c.drained, func(node *Node) bool { return node.isDestroyed })
+	for _, node := range c.drained {
 		err := c.WaitUntil("the end of the drain of "+node.Name, func() error {
 			if failure := c.Call(func(done func(*wire.Message)) { c.Operator.SetDraining(node, false, done) }).GetError(); failure != nil {
 				return errors.New(failure.Message)
@@ -111,7 +114,8 @@ func (c *changer) merge(left *wire.Route) {
 func (c *changer) move(route *wire.Route) {
 	placement := &wire.Reconfigure{Cell: route.Range.Cell}
 	if !routing.IsSystem(route.Range) {
-		placement.Cell = 1 + c.Rand().Uint32N(uint32(c.options.CellCount))
+		cells := c.listCells()
+		placement.Cell = cells[c.Rand().Uint32N(uint32(len(cells)))]
 	}
 	if placement.Cell != route.Range.Cell {
 		placement.Witnesses = c.pickMembers(placement.Cell, RoleWitness, routing.WitnessCount)
@@ -132,6 +136,9 @@ func (c *changer) transferLeadership(route *wire.Route) {
 
 func (c *changer) toggleDrain(*wire.Route) {
 	node, isDraining := pick(c.Rand(), c.Nodes...), isChosen(c.Rand(), 50)
+	if c.sparesCaches && node.Role == RoleCache {
+		return
+	}
 	if isDraining && !slices.Contains(c.drained, node) {
 		c.drained = append(c.drained, node)
 	}

@@ -31,8 +31,10 @@ type Client struct {
 	Timeout time.Duration
 
 	cluster *Cluster
-	logger  *slog.Logger
-	send    func(request *wire.Message, timeout time.Duration, done func(reply *wire.Message))
+	// cache is nil unless the client is pinned.
+	cache  *Node
+	logger *slog.Logger
+	send   func(request *wire.Message, timeout time.Duration, done func(reply *wire.Message))
 }
 
 // NewClient returns a client that uses the client library, with its routing and retries.
@@ -88,7 +90,7 @@ func (c *Cluster) NewClient() *Client {
 // clients keep a key in several caches, which the library's routing avoids.
 func (c *Cluster) NewPinnedClient(cache *Node) *Client {
 	client := c.newClient()
-	client.send = rpc.NewPeer(client.Process, cache.Address).Call
+	client.cache, client.send = cache, rpc.NewPeer(client.Process, cache.Address).Call
 	return client
 }
 

@@ -213,6 +213,14 @@ func (c *Cluster) GetNodes(cell uint32, role wire.NodeRole) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Role != role || cell != 0 && n.Cell != cell })
 }
 
+// listCells returns the cells that still have nodes.
+func (c *Cluster) listCells() (cells []uint32) {
+	for _, node := range c.Nodes {
+		cells = append(cells, node.Cell)
+	}
+	return slices.Compact(cells)
+}
+
 // FindNode returns the store or witness that has the given ID now, or nil.
 func (c *Cluster) FindNode(id uint32) *Node {
 	if index := slices.IndexFunc(c.Nodes, func(n *Node) bool { return id != 0 && n.GetID() == id }); index >= 0 {
