@@ -473,6 +473,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`remove --cell` trusted its endpoint](bugs/remove-cell-trusts-its-endpoint.md)
 - [`remove` refused the witnesses that `status` named](bugs/remove-refuses-awaited-witness.md)
 - [Each removed cell prolonged a cache's outage](bugs/removed-cells-delay-span-lookup.md)
+- [A repair waits for a store that only the controller does not reach](bugs/repair-needs-unreached-store.md)
 - [A repair waited out its timeout for a dead target](bugs/repair-waits-for-dead-target.md)
 - [A repair waited for a maintenance that was over](bugs/repair-waits-for-ended-maintenance.md)
 - [A repeated `remove NAME` informed no store](bugs/repeated-remove-informs-no-store.md)

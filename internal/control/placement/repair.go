@@ -45,7 +45,7 @@ func (p *planner) repairReplicas() {
 // tryMoveController passes the cell's system range to a voter with a link to each store that only its leader does not reach.
 // Such a store would otherwise count as dead.
 func (p *planner) tryMoveController(r *Range) bool {
-	if !r.IsSystem || r.IsRoot || p.IsControllerPinned {
+	if !r.IsSystem || r.IsRoot {
 		return false
 	}
 	isMissedBy := func(id uint32) bool {
@@ -54,12 +54,39 @@ func (p *planner) tryMoveController(r *Range) bool {
 	if !isMissedBy(r.Leader) {
 		return false
 	}
+	isRepairBlocked := p.isRepairBlockedByLinks()
+	if p.IsControllerPinned && !isRepairBlocked {
+		return false
+	}
 	candidates := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return isMissedBy(id) || len(p.getNode(id).UnreachableStores) > 0 })
 	successor := p.pickLeader(r, candidates)
+	if successor == 0 && isRepairBlocked && !p.IsControllerPinned { // A voter reports no link to a store with which it shares no range.
+		successor = p.pickLeader(r, removeID(r.Stores, r.Leader))
+	}
 	if successor != 0 {
 		p.addAction(Transfer, ForLinks, r, Placement{Stores: r.Stores, Leader: successor})
 	}
 	return successor != 0
+}
+
+// isRepairBlockedByLinks reports whether the only dead replicas left to replace are in ranges whose leader or majority needs a running
+// store that the controller does not reach. That store must count as dead, so each term lasts for at least the dead timeout.
+func (p *planner) isRepairBlockedByLinks() (isBlocked bool) {
+	isUnreached := func(id uint32) bool { return p.getNode(id).State == Dead && len(p.getNode(id).LinkedStores) > 0 }
+	isLost := func(id uint32) bool { return p.getNode(id).State == Dead && !isUnreached(id) }
+	for _, r := range p.Ranges {
+		switch {
+		case r.IsCopying:
+			return false
+		case !slices.ContainsFunc(r.Stores, isLost):
+		case p.hasQuorum(r) && !isUnreached(r.Leader):
+			return false
+		default:
+			running := slices.DeleteFunc(slices.Clone(r.Stores), func(id uint32) bool { return !p.isWorking(id) && !isUnreached(id) })
+			isBlocked = isBlocked || len(running) >= getQuorumSize(len(r.Stores))
+		}
+	}
+	return isBlocked
 }
 
 func (p *planner) needsHandOff(r *Range) bool {

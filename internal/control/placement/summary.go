@@ -217,7 +217,7 @@ type Summary struct {
 	SaturatedLoad float64
 	// IsScattering means that an operator is assigning ranges to cells, as before a bulk load.
 	IsScattering bool
-	// IsControllerPinned keeps the controller on its store, even if another reaches more stores.
+	// IsControllerPinned keeps the controller on its store, even if another reaches more stores, unless a repair needs that one.
 	IsControllerPinned bool
 	// IsDraining means that all ranges go to MigrationTargets, and that nothing is balanced or migrates in.
 	IsDraining bool
