@@ -351,6 +351,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [No get succeeded over slow links](bugs/gets-fail-over-slow-links.md)
 - [The Go client delayed or refused calls without need](bugs/go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bugs/grpc-errors.md)
+- [The gate's refusals of gRPC with JSON arrived as `internal`](bugs/grpc-json-refusal-content-type.md)
 - [The controller repeated an impossible hand-off without end](bugs/hand-off-to-unreachable-store.md)
 - [A cold start of thousands of clients collapsed](bugs/handshake-storm.md)
 - [TLS handshakes starved the event loops of a cache](bugs/handshakes-starve-event-loops.md)

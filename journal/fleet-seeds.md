@@ -9,3 +9,5 @@ All tests of `test/fleet` ran on seeds 1 to 8. Three failed on some, and each wa
 | `TestKnownBugColdStartOfSmallMachinesFailsCalls` | 1 seed, with 9 failures after the eighth second | On 12 seeds, 732 to 1,534 calls failed in the first 8 s, up to 11 in the next 3 s, and up to 37 in the 3 s after those. That tail is the known bug, which lasted 14 s on real machines. | Under a twentieth of the first failures in the next 3 s, and none after 14 s. |
 
 **Open.** The oscillation of the send interval costs latency at this size. It was not tuned, because [earlier changes of its rates](cold-start.md#what-the-slow-start-had-hidden) gained nothing.
+
+After later changes to admission, seed 5 fails one call 2 s after a flood in `TestCachesWithoutCPUServeTheirCapacityInALastingOverload`, and two quiet calls in `TestFloodThroughProxiesIsServedAtTheCapacity`. Both pass on seeds 1, 2 and 6 to 16, and passed on seeds 1 to 16 before. The cause was not traced.

@@ -10,6 +10,8 @@
 
 **The first version ended a lone batch at a commit of 350 ms,** as an independent model-run test of the fix found: its charge of 80% did not fit beside its own ticket. A batch now counts for at most 48% of the gate, and one without a share ends only at an age of 1 s.
 
+The same test found that the callbacks still reached the results, through the call's reservation. Compressed batches took a cache of 128 MiB to 150 MiB. A closed batch now drops that reference (`TestPendingOperationsDoNotKeepTheResultsOfTheirBatch`).
+
 **Cost.** On a small node, only one batch with megabytes of results waits longer than that for an unavailable range.
 
 **Tests.** `TestBatchesThatWaitWithLargeResultsLeaveMemoryToOtherAccounts` and `TestLargeBatchesOutlastAPauseOfTheirRange`.

@@ -250,6 +250,7 @@ func (b *batch) close(reply *wire.Message) *batchResults {
 	}
 	// The backend works on, so the memory stays reserved until it replies.
 	detached := b.reservation.split(pendingBytes)
+	b.reservation = nil // It refers to the call's buffers and results.
 	go func() {
 		for isPending := true; isPending; {
 			<-b.progress

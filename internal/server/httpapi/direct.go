@@ -27,8 +27,8 @@ type DirectHandler struct {
 	// Headers are part of every response.
 	Headers []unary.Field
 
-	encodeRefusals                           sync.Once
-	grpcRefusal, grpcWebRefusal, jsonRefusal unary.Response
+	encodeRefusals sync.Once
+	refusals       encodedRefusals
 }
 
 // directMethod decodes a request, and calls the service with it.

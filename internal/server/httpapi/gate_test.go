@@ -128,7 +128,11 @@ func TestCallersWithoutALimitAreServedAtTheCapacityAndRefusedOnArrival(t *testin
 
 func TestFloodIsRefusedBeforeTheBackendAndAQuietAccountPassesOnItsConnection(t *testing.T) {
 	const callCount = 600
-	for name, encoding := range map[string]connect.ClientOption{"grpc": connect.WithGRPC(), "grpc-web": connect.WithGRPCWeb(), "json": connect.WithProtoJSON()} {
+	for name, encoding := range map[string]connect.ClientOption{
+		"grpc": connect.WithGRPC(), "grpc-web": connect.WithGRPCWeb(), "json": connect.WithProtoJSON(),
+		"grpc+json":     connect.WithClientOptions(connect.WithGRPC(), connect.WithProtoJSON()),
+		"grpc-web+json": connect.WithClientOptions(connect.WithGRPCWeb(), connect.WithProtoJSON()),
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			backend := withholdingBackend{answerRequest, make(chan func(), callCount)}
@@ -143,12 +147,15 @@ func TestFloodIsRefusedBeforeTheBackendAndAQuietAccountPassesOnItsConnection(t *
 			for range callCount {
 				go func() { failures <- listBucket("flood") }()
 			}
-			for resultCount := 0; resultCount+len(backend.withheld) < callCount; resultCount++ {
-				err := <-failures
-				require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
-				require.ErrorContains(t, err, "the node is overloaded")
-				if resultCount%100 == 0 {
-					require.NoError(t, listBucket("quiet"))
+			for resultCount := 0; resultCount+len(backend.withheld) < callCount; {
+				select {
+				case err := <-failures:
+					require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
+					require.ErrorContains(t, err, "the node is overloaded")
+					if resultCount++; resultCount%100 == 1 {
+						require.NoError(t, listBucket("quiet"))
+					}
+				case <-time.After(10 * time.Millisecond): // The last call may reach the backend instead.
 				}
 			}
 			require.Equal(t, 1, clients.GetUsage().ConnectionCount)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -226,5 +227,49 @@ func TestLargeBatchesOutlastAPauseOfTheirRange(t *testing.T) {
 			s.calls.Wait()
 			require.Equal(t, map[string]int{"ok": batchCount * putCount}, outcomes.counts)
 		})
+	}
+}
+
+func TestPendingOperationsDoNotKeepTheResultsOfTheirBatch(t *testing.T) {
+	const batchCount, getCount = 8, 350
+	readLiveBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	runInBubble(t, smallestBudgetBytes, func(s *bubbleServer) {
+		backend := &deferringBackend{backendFunc: newLargeObjectBackend("v")}
+		mux := http.NewServeMux()
+		Register(mux, backend)
+		s.handler, s.timeoutMilliseconds = limitRequests(mux, nil), "100"
+		initialBytes := readLiveBytes()
+		for range batchCount {
+			var outcomes outcomeCounts
+			s.startCall(batchPath, formatBatch(formatOperations("get", "silent", 1, ""), formatOperations("get", "healthy", getCount, "")), &outcomes)
+			s.calls.Wait()
+			require.Equal(t, map[string]int{"ok": getCount, "deadline_exceeded": 1}, outcomes.counts)
+		}
+		keptBytes := readLiveBytes() - initialBytes
+		for _, answer := range backend.answers {
+			answer()
+		}
+		require.Less(t, keptBytes, batchCount*getCount*largeMetadataBytes/2)
+	})
+}
+
+// deferringBackend leaves the replies for the bucket "silent" to the test.
+type deferringBackend struct {
+	backendFunc
+	answers []func()
+}
+
+func (b *deferringBackend) SubmitAll(requests []*wire.Message, done func(int, *wire.Message), _ admission.StallFunc) {
+	for index, request := range requests {
+		if answer := func() { done(index, b.backendFunc(request)) }; request.GetGet().GetBucket() == "silent" {
+			b.answers = append(b.answers, answer)
+		} else {
+			answer()
+		}
 	}
 }

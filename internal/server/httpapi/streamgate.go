@@ -12,11 +12,21 @@ import (
 
 // streamGate implements unary.Gate for one HTTP/2 connection.
 type streamGate struct {
-	conn                                     *connection
-	grpcRefusal, grpcWebRefusal, jsonRefusal *unary.Response
-	held                                     reservation
+	conn     *connection
+	refusals *encodedRefusals
+	held     reservation
 	// heldSince is the result of conn.beginWait while held is not empty.
 	heldSince time.Time
+}
+
+// refusalContentTypes has each before its prefixes. A client of gRPC expects the codec of its request. The last matches all others.
+var refusalContentTypes = [...]string{"application/grpc-web+json", "application/grpc-web", "application/grpc+json", "application/grpc", ""}
+
+// encodedRefusals has the gate's refusal for each of refusalContentTypes.
+type encodedRefusals [len(refusalContentTypes)]unary.Response
+
+func (r *encodedRefusals) findRefusal(contentType string) *unary.Response {
+	return &r[slices.IndexFunc(refusalContentTypes[:], func(prefix string) bool { return strings.HasPrefix(contentType, prefix) })]
 }
 
 // OpenGate implements unary.GatedHandler.
@@ -26,12 +36,12 @@ func (h *DirectHandler) OpenGate(ctx context.Context) unary.Gate {
 		return nil
 	}
 	h.encodeRefusals.Do(func() {
-		h.grpcRefusal.Headers, h.grpcWebRefusal.Headers, h.jsonRefusal.Headers = slices.Clone(h.Headers), slices.Clone(h.Headers), slices.Clone(h.Headers)
-		(&protocol{contentType: "application/grpc-web", isGRPC: true}).encodeStatus(&h.grpcWebRefusal, newOverloadError())
-		(&protocol{contentType: "application/grpc", isGRPC: true}).encodeStatus(&h.grpcRefusal, newOverloadError())
-		(&protocol{}).encodeStatus(&h.jsonRefusal, newOverloadError())
+		for index, contentType := range refusalContentTypes {
+			h.refusals[index].Headers = slices.Clone(h.Headers)
+			(&protocol{contentType: contentType, isGRPC: contentType != ""}).encodeStatus(&h.refusals[index], newOverloadError())
+		}
 	})
-	g := &streamGate{conn: conn, grpcRefusal: &h.grpcRefusal, grpcWebRefusal: &h.grpcWebRefusal, jsonRefusal: &h.jsonRefusal}
+	g := &streamGate{conn: conn, refusals: &h.refusals}
 	g.held.lease, _ = conn.recordActivity()
 	return g
 }
@@ -59,7 +69,7 @@ func (g *streamGate) Offer(request *unary.Request, body []byte, heldBytes int, c
 	if index := slices.IndexFunc(request.Headers, func(field unary.Field) bool { return field.Name == "content-type" }); index >= 0 {
 		contentType = request.Headers[index].Value
 	}
-	refusal, offeredBytes, declaredBytes := g.jsonRefusal, len(body), request.ContentLength
+	refusal, offeredBytes, declaredBytes := g.refusals.findRefusal(contentType), len(body), request.ContentLength
 	if strings.HasPrefix(contentType, "application/grpc") {
 		if len(body) >= grpcPrefixBytes {
 			declaredBytes = grpcPrefixBytes + int64(binary.BigEndian.Uint32(body[1:]))
@@ -68,9 +78,6 @@ func (g *streamGate) Offer(request *unary.Request, body []byte, heldBytes int, c
 			body = nil // A compressed call passes the gate again.
 		} else {
 			body = body[grpcPrefixBytes:]
-		}
-		if refusal = g.grpcRefusal; strings.HasPrefix(contentType, "application/grpc-web") {
-			refusal = g.grpcWebRefusal
 		}
 	}
 	if !request.IsBodyOffered {
