@@ -356,6 +356,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A cold start of thousands of clients collapsed](bugs/handshake-storm.md)
 - [TLS handshakes starved the event loops of a cache](bugs/handshakes-starve-event-loops.md)
 - [A hash counted as identity](bugs/hash-collisions.md)
+- [`import-unproven` skips a plain object that once had versions](bugs/head-leaves-unproven-key-undecided.md)
 - [A node that sent heartbeats counted as working](bugs/heartbeats-count-as-health.md)
 - [A hedge turned the refusal of a write before the finalization into `unavailable`](bugs/hedge-hides-version-refusal.md)
 - [Held votes took quadratic time](bugs/held-votes-take-quadratic-time.md)

@@ -183,7 +183,7 @@ func (l *Line) needsHistory() bool {
 	return slices.ContainsFunc(l.Writes, func(w Write) bool {
 		switch {
 		case w.Operation == Other:
-			return keys.FindKeyspace(w.RawKey) == keys.History
+			return keys.FindKeyspace(w.RawKey) == keys.History && !l.isHeadWithoutVersions(&w)
 		case w.IfLatestVersion != nil: // l lacks the backup's delete markers.
 			return true
 		case w.GetRevision() != 0 || w.IsUnordered: // The write that has stored this may have kept the backup's version.
@@ -194,6 +194,12 @@ func (l *Line) needsHistory() bool {
 			return w.Operation == DeleteVersion || w.Versioning != "" && (len(l.Writes) > 1 || w.Operation == Delete && l.BackupVersion == 0)
 		}
 	})
+}
+
+// isHeadWithoutVersions reports whether w is a head that only records the enqueued locations of a key without a history.
+func (l *Line) isHeadWithoutVersions(w *Write) bool {
+	isHead := bytes.Equal(w.RawKey, keys.AppendHistoryHeadKey(nil, keys.Encode(l.Bucket, l.Key)))
+	return isHead && len(w.RawValue) > 0 && keys.DecodeHistoryHead(w.RawValue) == keys.HistoryHead{}
 }
 
 // needsAttachments reports whether a put or delete of l may have depended on attachments, or have changed any. Repeating it
