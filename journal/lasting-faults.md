@@ -47,6 +47,6 @@ A client that sends every call to the first cell passed 200 seeds. It falls back
 
 ## Limits
 
-Of the last 1,700 fresh seeds of `TestRandomFaultsThatLast`, none failed. Of the last 3,700 of `TestRandomFaultsBesideMaintenances`, seven did, each for another combination of broken links or for one of the reasons above. Each is fixed or a known issue, but more seeds will probably find more.
+Of the last 1,700 fresh seeds of `TestRandomFaultsThatLast`, none failed. Of the last 3,700 of `TestRandomFaultsBesideMaintenances`, seven did, each for another combination of broken links or for one of the reasons above. Each is fixed or a known issue, and 800 further seeds then passed. More seeds will probably find more.
 
 The comparison needs one round of agreement within its timeout, so it misses a verdict that flaps. A controller that does not answer is not compared. No link to a cache or witness fails alone, and the load is a few calls per second.
