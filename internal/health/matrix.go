@@ -69,9 +69,9 @@ func DeriveVerdict(m *ConnectivityMatrix) Verdict {
 	// A degraded store is better than none.
 	canSpareDegradedStores := 2*countMatches(m.Stores, func(store StoreRow) bool { return store.IsLive && store.IsDegraded }) <
 		countMatches(m.Stores, func(store StoreRow) bool { return store.IsLive })
-	// If half of the stores have such links, the fault is at their other ends.
+	// If half of the stores have such links, with or without pauses, the fault is at their other ends.
 	canSpareFlappingStores := 2*countMatches(m.Stores, func(store StoreRow) bool {
-		return store.IsLive && (store.IsDegraded || store.IsUnreachable || m.isFlapping(store))
+		return store.IsLive && (store.IsDegraded || store.IsUnreachable || m.hasFlappingLinks(store))
 	}) < countMatches(m.Stores, func(store StoreRow) bool { return store.IsLive })
 
 	for _, store := range m.Stores {
@@ -106,8 +106,12 @@ func (m *ConnectivityMatrix) countReporters(store StoreRow) int {
 
 // isFlapping is false for a store with pauses. They look the same to a cache, and may come from a load that would follow its ranges.
 func (m *ConnectivityMatrix) isFlapping(store StoreRow) bool {
+	return store.HasRunWithoutPause && m.hasFlappingLinks(store)
+}
+
+func (m *ConnectivityMatrix) hasFlappingLinks(store StoreRow) bool {
 	reporterCount := countMatches(m.Caches, func(cache CacheRow) bool { return slices.Contains(cache.FlappingStoreIDs, store.ID) })
-	return store.IsWorking && store.HasRunWithoutPause && (store.HasFlappingWitnessLinks || 2*reporterCount > len(m.Caches))
+	return store.IsWorking && (store.HasFlappingWitnessLinks || 2*reporterCount > len(m.Caches))
 }
 
 func (m *ConnectivityMatrix) mustHandOff(store StoreRow) bool {

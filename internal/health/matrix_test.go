@@ -72,3 +72,24 @@ func TestFlappingLinksAreBlamedOnlyOnAMinorityOfStoresWithoutPauses(t *testing.T
 	m.Stores[0].HasRunWithoutPause, m.Stores[1].HasFlappingWitnessLinks = true, true
 	require.False(t, isFlapping(), "two of three stores have such links")
 }
+
+func TestStoresWithPausesCountAsEvidenceThatLinksFlapAtTheirOtherEnds(t *testing.T) {
+	for name, addFlappingLinks := range map[string]func(*ConnectivityMatrix, uint32){
+		"witnesses": func(m *ConnectivityMatrix, id uint32) { m.Stores[id].HasFlappingWitnessLinks = true },
+		"caches": func(m *ConnectivityMatrix, id uint32) {
+			m.Caches[0].FlappingStoreIDs = append(m.Caches[0].FlappingStoreIDs, id)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := &ConnectivityMatrix{Caches: make([]CacheRow, 1)}
+			for id := range uint32(3) {
+				m.Stores = append(m.Stores, StoreRow{ID: id, IsWorking: true, IsLive: true, HasRunWithoutPause: id == 0})
+			}
+			addFlappingLinks(m, 0)
+			require.True(t, DeriveVerdict(m).Stores[0].IsFlapping)
+			addFlappingLinks(m, 1)
+			addFlappingLinks(m, 2)
+			require.False(t, DeriveVerdict(m).Stores[0].IsFlapping)
+		})
+	}
+}
