@@ -98,15 +98,6 @@ func GetBounds(part *zephyrv1.BackupPart) storage.Span {
 	return storage.Span{Start: part.StartBound, End: part.EndBound}
 }
 
-// OmitCopies returns part, which may be nil, for a request to a store. No store needs the records of copies, which could exceed a frame.
-func OmitCopies(part *zephyrv1.BackupPart) *zephyrv1.BackupPart {
-	if len(part.GetCopies()) > 0 {
-		part = proto.CloneOf(part)
-		part.Copies = nil
-	}
-	return part
-}
-
 // NarrowPart returns a copy of part without the records outside bounds. Its counts still include them.
 func NarrowPart(part *zephyrv1.BackupPart, bounds storage.Span) *zephyrv1.BackupPart {
 	part, bounds = proto.CloneOf(part), GetBounds(part).Intersect(bounds)

@@ -17,6 +17,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -153,7 +154,7 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 	}
 	request.Cell, request.ReleaseVersion = listed.GetCell(), uint32(clusterversion.Latest)
 	request = proto.CloneOf(request)
-	request.Previous = backup.OmitCopies(request.Previous)
+	request.Previous = importer.OmitCopies(request.Previous)
 	var response *connect.Response[zephyrv1.ExportPartResponse]
 	err := adminclient.CallWithRetries(ctx, c.Timeout, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, c.Timeout/minAttemptCount)

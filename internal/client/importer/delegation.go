@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/clusterversion"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -16,12 +17,21 @@ import (
 // ErrNotDelegated means that a store cannot load some parts, whereas the caller may be able to.
 var ErrNotDelegated = errors.New("the store cannot load the files")
 
+// OmitCopies returns part, which may be nil, for a request to a store. No store needs the records of copies, which could exceed a frame.
+func OmitCopies(part *zephyrv1.BackupPart) *zephyrv1.BackupPart {
+	if len(part.GetCopies()) > 0 {
+		part = proto.CloneOf(part)
+		part.Copies = nil
+	}
+	return part
+}
+
 // Delegate has the leaders execute request, starting with that of the user key firstKey. It adds their records to loadedCount.
 func (l *Loader) Delegate(ctx context.Context, firstKey []byte, request *wire.LoadParts, loadedCount *atomic.Int64) error {
 	var resumeKey []byte
 	var parts []*zephyrv1.BackupPart
 	for _, part := range request.Parts {
-		parts = append(parts, backup.OmitCopies(part))
+		parts = append(parts, OmitCopies(part))
 	}
 	return l.retry(ctx, &resumeKey, func() error {
 		for len(firstKey) > 0 {
