@@ -236,7 +236,8 @@ func TestKnownBugRecoveryBringsBackTheGarbageOfARestoredCopy(t *testing.T) {
 	for index := range 8 {
 		cluster.runCommandLines(fmt.Sprintf("split clips-%d/a", index))
 	}
-	lostRange, lostStores := chooseLostStores(t, waitUntilPlacementSettles(cluster))
+	ranges := waitUntilPlacementSettles(cluster)
+	lostRange, lostStores := chooseLostStores(t, ranges)
 	bucket, _ := keys.Decode(lostRange.StartKey)
 	survivor := slices.DeleteFunc(slices.Clone(lostRange.Voters), func(name string) bool { return slices.Contains(lostStores, name) })[0]
 	cluster.runCommandLines(fmt.Sprintf("put %s/k --location blob", bucket), "backup --to "+url, fmt.Sprintf("delete %s/k --enqueue-previous", bucket))
@@ -247,14 +248,20 @@ func TestKnownBugRecoveryBringsBackTheGarbageOfARestoredCopy(t *testing.T) {
 		require.NoError(t, cluster.Kill(name))
 	}
 	require.NoError(t, cluster.Restart(newContext(t), survivor))
-	waitUntil(t, "the range is recovered", func() error {
-		for _, name := range lostStores {
-			cluster.runClientCommand("remove", name)
+	// The bucket starts in the preceding range, which may have lost its majority too.
+	for _, candidate := range ranges {
+		if !slices.Contains(candidate.Voters, lostStores[0]) || !slices.Contains(candidate.Voters, lostStores[1]) {
+			continue
 		}
-		if result := cluster.runClientCommand("recover", fmt.Sprint(lostRange.Id), "--accept-data-loss"); result.exitCode != 0 {
-			return fmt.Errorf("%+v", result)
-		}
-		return nil
-	})
+		waitUntil(t, "the range is recovered", func() error {
+			for _, name := range lostStores {
+				cluster.runClientCommand("remove", name)
+			}
+			if result := cluster.runClientCommand("recover", fmt.Sprint(candidate.Id), "--accept-data-loss"); result.exitCode != 0 {
+				return fmt.Errorf("%+v", result)
+			}
+			return nil
+		})
+	}
 	require.Len(t, listAllGarbage(t, cluster.dialClient(), client.ListGarbageRequest{Bucket: string(bucket)}), 1)
 }
