@@ -31,15 +31,20 @@ the entries of the keys that it has yet to load. The links between buckets are n
 queue has them, and keeps a range closed that shares live bytes or has an unfinished copy, until `--allow-shared-bytes`. That test also found that a moved entry raised the target's versions by the gap of a recovery, so that a recovery which
 missed the move issued versions again. A moved entry now gets a revision of 24 bits, with an offset for its bucket, and one without a location is only removed.
 
+At first, a cell's restore skipped an unavailable range if its backup had neither garbage nor patches, so that an unrelated outage would not block it. An independent model-run test stopped two voters of a copy, and the
+original came back beside it. Its next delete enqueued the copy's bytes. The command now also needs those ranges if the backup has a location in the cell's keys. No manifest counts locations, so it reads the files up to the first one,
+and only if a range is unavailable. `--empty` assumes that loaded records have locations. The refusal now precedes the replacement, except for a range with a store outside its cell: the replacement itself may supersede the leftover
+of a migration, which never answers. The check before the load covers the rest.
+
 **Cost.** Files cannot delete a record, so keys with garbage entries are loaded through the log. Before version 6 no load deletes an entry, so they are still only removed.
-A cell's restore asks every working range of the other cells. If its backup has garbage, it needs the others too, or `--confirm-no-new-copies`. It opens the ranges of a bucket with copies last, and before version 6 it asks for the finalization if it must remove an entry.
+A cell's restore asks every working range of the other cells. If its backup has garbage or locations, it needs the others too, or `--confirm-no-new-copies`. It opens the ranges of a bucket with copies last, and before version 6 it asks for the finalization if it must remove an entry.
 
 **What remains.** A taken key leaks its bytes if its entry was only removed and the other bucket then does not need it. No single range sees both buckets, and the alternative frees live bytes.
 `zephyr recover` from a replica that has missed the bucket's restore also brings the entries back. A recovered range serves at once, and its records of the copy are lost with the rest. A fix would have to keep it closed
 until a command has asked all other ranges, of which several are usually unavailable then. I have not built that.
-Three narrower cases of going back remain too. A cell's restore skips an unavailable range if its backup has neither garbage nor patches: an unrelated outage must not block every restore, and a front end that
-enqueues nothing has no entry to bring back. It does not search for copies without a record. And the restore of a cluster from a partial backup removes the entries, but does not refuse an original that is live again beside its copy.
+Two narrower cases of going back remain too. A cell's restore does not search for copies without a record. And the restore of a cluster from a partial backup removes the entries, but does not refuse an original that is live again beside its copy.
 
-**Tests.** `TestCopyThatAClientTakesListsNoLocationOfTheOriginal`, `TestCopyThatAClientTakesListsNoLocationOfAConcurrentCopy`, `TestCellRestoreEnqueuesNoLocationOfACopy`,
+**Tests.** `TestCellRestoreWithLocationsNeedsEveryRangeOrAConfirmation`, `TestUnavailableRangeIsRefusedBeforeTheReplacementUnlessItMigrates`,
+`TestCopyThatAClientTakesListsNoLocationOfTheOriginal`, `TestCopyThatAClientTakesListsNoLocationOfAConcurrentCopy`, `TestCellRestoreEnqueuesNoLocationOfACopy`,
 `TestCellRestoreRevivesNoObjectWhoseBytesACopyWouldFree`, `TestMovedGarbageRaisesNoVersionBeyondWhatARecoverySkips`, `TestRestoreRemovesTheGarbageThatACopyHasTakenOverDuringTheBackup`, `TestCopyOfABucketKeepsTheGarbageOfAKeyThatAClientTakes`, `TestCopyOfABucketGetsNoGarbageOfTheLocationsThatItHas`,
 `TestBucketRestoreUndoesNoWriteBesideItsAttachments`, `TestImportedRecordsSkipHistoriesAndReclaimGarbageFromVersion6` and `TestOnlyASuccessfulWriteReclaimsGarbage`.

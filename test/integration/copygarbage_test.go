@@ -150,6 +150,30 @@ func TestRestoreRemovesTheGarbageThatACopyHasTakenOverDuringTheBackup(t *testing
 	require.Equal(t, []string{"newer"}, target.listGarbageLocations())
 }
 
+// firstRangeUnavailable is a source of a backup that cannot export the first user range.
+type firstRangeUnavailable struct{ backupclient.Cluster }
+
+func (s firstRangeUnavailable) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
+	if key, _ := backup.DecodeBound(request.StartBound); string(key) == keys.UserStart {
+		return nil, backup.UnavailableError{EndBound: request.EndBound}
+	}
+	return s.Cluster.ExportPart(ctx, request, listed)
+}
+
+func TestKnownBugRestoreOfAPartialBackupRevivesAnOriginalBesideItsCopy(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	url := "file://" + directory
+	source.runCommandLines("split p/k", "put original/k --location blob", "backup --to "+url, "delete original/k --enqueue-previous",
+		"restore --bucket original --as preview --confirm-bytes-kept --from "+url)
+	_, err := backupclient.BackUp(newContext(t), firstRangeUnavailable{backupclient.Cluster{Admin: source.admin, Timeout: waitTimeout}}, repository.Directory(directory),
+		backupclient.Options{Location: &zephyrv1.BackupLocation{Url: url}, Mode: backup.Partial, Progress: io.Discard})
+	require.NoError(t, err)
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	target.runCommandLines("restore --allow-partial --from "+url, "delete original/k --enqueue-previous", "get preview/k")
+	require.Equal(t, []string{"blob"}, target.listGarbageLocations())
+}
+
 func TestCellRestoreEnqueuesNoLocationOfACopy(t *testing.T) {
 	t.Parallel()
 	for _, isCompletedAsEmpty := range []bool{false, true} {

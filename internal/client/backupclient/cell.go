@@ -121,10 +121,12 @@ type cellRestorer struct {
 	verified importhistory.SpanSet
 	// mayHaveGarbage is set once the backup may have garbage entries of those keys.
 	mayHaveGarbage bool
+	// mayHaveLocations is set once a record that the closed ranges get or have loaded may have a location.
+	mayHaveLocations bool
 }
 
 // checkBeforeReplacement refuses a backup that lacks keys of the cell or has a damaged file of them, while the cell could still
-// return. Beside another lost cell, only the replacement shows which keys those are.
+// return. Beside another lost cell, only the replacement shows which keys those are. It also refuses an unavailable range that may have a copy.
 func (l *cellRestorer) checkBeforeReplacement(ctx context.Context) error {
 	var listing cellListing
 	err := adminclient.CallWithRetries(ctx, l.Loader.Timeout, func(ctx context.Context) (err error) {
@@ -152,7 +154,10 @@ func (l *cellRestorer) checkBeforeReplacement(ctx context.Context) error {
 	for _, listed := range listing.leaderless {
 		leaderless = append(leaderless, storage.Span{Start: listed.StartKey, End: listed.EndKey})
 	}
-	return l.verifySpans(ctx, leaderless, true, chooseKey) // A partial backup lacks those that are only unavailable.
+	if err := l.verifySpans(ctx, leaderless, true, chooseKey); err != nil { // A partial backup lacks those that are only unavailable.
+		return err
+	}
+	return l.checkLeaderlessRanges(ctx, listing.leaderless, spans)
 }
 
 // verifySpans returns an error if a file of spans is damaged, or without allowsGaps if the backup lacks any of their keys.
@@ -351,8 +356,8 @@ func (l *cellRestorer) openClosedSpans(ctx context.Context, spans []storage.Span
 			mutex.Lock()
 			defer mutex.Unlock()
 			deferred = append(deferred, loaded)
-			l.mayHaveGarbage = l.mayHaveGarbage ||
-				slices.ContainsFunc(target.ImportHistory.Spans, func(record *wire.LoadedSpan) bool { return keys.FindKeyspace(record.StartKey) == keys.Garbage })
+			l.mayHaveLocations = l.mayHaveLocations ||
+				slices.ContainsFunc(target.ImportHistory.Spans, func(record *wire.LoadedSpan) bool { return string(record.Run.InputId) != emptyInputID })
 			return nil
 		})
 	})

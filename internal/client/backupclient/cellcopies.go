@@ -8,7 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
@@ -45,14 +49,17 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 	if err != nil {
 		return nil, err
 	}
-	spans := listing.serving
-	if l.mayHaveGarbage && !l.HasNoNewCopies {
-		for _, listed := range listing.leaderless {
-			spans = append(spans, storage.Span{Start: listed.StartKey, End: listed.EndKey})
-		}
-		if !listing.hasOtherLostCell { // A listing can miss a range that is splitting or migrating.
-			spans = append(spans, listing.unreported...)
-		}
+	spans, unavailable := listing.serving, []storage.Span(nil)
+	for _, listed := range listing.leaderless {
+		unavailable = append(unavailable, storage.Span{Start: listed.StartKey, End: listed.EndKey})
+	}
+	if !listing.hasOtherLostCell { // A listing can miss a range that is splitting or migrating.
+		unavailable = append(unavailable, listing.unreported...)
+	}
+	if isNeeded, err := l.needsCopyRecords(ctx, unavailable, closed); err != nil {
+		return nil, err
+	} else if isNeeded {
+		spans = append(spans, unavailable...)
 	} else if len(listing.leaderless) > 0 {
 		fmt.Fprintf(l.Progress, "not asking %d unavailable ranges for restored copies, the first from %s\n", len(listing.leaderless), keys.Format(listing.leaderless[0].StartKey))
 	}
@@ -60,7 +67,7 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 	var surviving, loading []storage.Span
 	links, restored := copyLinks{}, slices.Clone(closed)
 	err = bulkjob.ForEach(ctx, spans, maxLocalStreams, func(ctx context.Context, span storage.Span) error {
-		err := l.Loader.VisitRanges(ctx, span.Start, span.End, func(target *wire.ImportTarget) error {
+		return l.visitSurvivingRanges(ctx, span, func(target *wire.ImportTarget) error {
 			if target.Range.RestoringCell != 0 {
 				return nil
 			}
@@ -74,11 +81,6 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 			}
 			return nil
 		})
-		if err != nil {
-			return fmt.Errorf("read whether the keys from %s have a restored copy of a bucket of the cell: %w; --confirm-no-new-copies confirms that "+
-				`no unavailable range has a bucket that "restore --bucket" has loaded since the cell's last backup`, keys.Format(span.Start), err)
-		}
-		return nil
 	})
 	for _, span := range importhistory.NewSpanSet(restored) {
 		if err == nil && l.manifest != nil {
@@ -86,6 +88,93 @@ func (l *cellRestorer) readCopies(ctx context.Context, closed []storage.Span) (*
 		}
 	}
 	return &cellCopies{links, importhistory.NewSpanSet(slices.Clone(closed)), importhistory.NewSpanSet(surviving), importhistory.NewSpanSet(loading), l.AllowsSharedCopies}, err
+}
+
+// visitSurvivingRanges is Loader.VisitRanges with an error that names the confirmation for an unavailable range.
+func (l *cellRestorer) visitSurvivingRanges(ctx context.Context, span storage.Span, visit func(*wire.ImportTarget) error) error {
+	if err := l.Loader.VisitRanges(ctx, span.Start, span.End, visit); err != nil {
+		return fmt.Errorf("read whether the keys from %s have a restored copy of a bucket of the cell: %w; --confirm-no-new-copies confirms that "+
+			`no unavailable range has a bucket that "restore --bucket" has loaded since the cell's last backup`, keys.Format(span.Start), err)
+	}
+	return nil
+}
+
+// needsCopyRecords reports whether the restore of lostSpans must read the records of copies in unavailable. That is so
+// if it may bring back a garbage entry or a location, unless the operator has ruled out such copies.
+func (l *cellRestorer) needsCopyRecords(ctx context.Context, unavailable, lostSpans []storage.Span) (bool, error) {
+	if len(unavailable) == 0 || l.HasNoNewCopies {
+		return false, nil
+	}
+	for _, span := range lostSpans {
+		if l.mayHaveGarbage || l.mayHaveLocations || l.manifest == nil {
+			break
+		}
+		var err error
+		if l.mayHaveLocations, err = l.hasBackupLocations(ctx, span); err != nil {
+			return false, err
+		}
+	}
+	return l.mayHaveGarbage || l.mayHaveLocations, nil
+}
+
+// hasBackupLocations reads the backup's objects, versions and attachments of span up to the first one with a location.
+func (l *cellRestorer) hasBackupLocations(ctx context.Context, span storage.Span) (bool, error) {
+	err := backup.VisitManifest(ctx, l.files, l.manifest, encodeBounds(span), func(part *zephyrv1.BackupPart) error {
+		parts := []*zephyrv1.BackupPart{backup.NarrowPart(part, encodeBounds(span))}
+		for _, keyspace := range importer.UsageKeyspaces {
+			err := backup.VisitKeyspace(ctx, l.files, parts, keyspace, nil, func(recordKey, value []byte) error {
+				if len(keys.GetRecordLocation(recordKey, value)) > 0 {
+					return errStopped
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errStopped) {
+		return true, nil
+	}
+	return false, err
+}
+
+// checkLeaderlessRanges returns, before the replacement, the error that readCopies would return for leaderless after it.
+// It leaves out a range with a store in another cell, because the replacement may end a migration by superseding it.
+func (l *cellRestorer) checkLeaderlessRanges(ctx context.Context, leaderless []*zephyrv1.RangeStatus, lostSpans []storage.Span) error {
+	if len(leaderless) == 0 || l.HasNoNewCopies {
+		return nil
+	}
+	isCellMember := map[storeName]bool{}
+	err := adminclient.CallWithRetries(ctx, l.Loader.Timeout, func(ctx context.Context) error {
+		response, err := l.Admin.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
+		if err != nil {
+			return err
+		}
+		for _, status := range response.Msg.Cells {
+			for _, node := range status.Nodes {
+				isCellMember[storeName{status.Cell, node.Name}] = true
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var spans []storage.Span
+	for _, listed := range leaderless {
+		isForeign := func(name string) bool { return !isCellMember[storeName{listed.Cell, name}] }
+		if listed.RestoringCell == 0 && !slices.ContainsFunc(slices.Concat(listed.Voters, listed.Learners), isForeign) {
+			spans = append(spans, storage.Span{Start: listed.StartKey, End: listed.EndKey})
+		}
+	}
+	if isNeeded, err := l.needsCopyRecords(ctx, spans, lostSpans); !isNeeded || err != nil {
+		return err
+	}
+	return bulkjob.ForEach(ctx, spans, maxLocalStreams, func(ctx context.Context, span storage.Span) error {
+		return l.visitSurvivingRanges(ctx, span, func(*wire.ImportTarget) error { return nil })
+	})
 }
 
 // hasLinks reports whether openLinkedRanges must open the range with span.

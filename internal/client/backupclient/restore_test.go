@@ -207,12 +207,20 @@ func (unavailableNetwork) FindLeader(context.Context, []byte) (uint64, *wire.Mem
 	return 0, nil, errors.New("the range is unavailable")
 }
 
-// readCopiesBesideUnavailableRange is the step of a cell's restore that asks the other ranges for copies.
-func readCopiesBesideUnavailableRange(t *testing.T, mayHaveGarbage, hasNoNewCopies bool) error {
-	options := RestoreOptions{Admin: lostCellAdmin{incompleteCells: []uint32{3}}, HasNoNewCopies: hasNoNewCopies, Progress: io.Discard}
-	options.Loader = &importer.Loader{Network: unavailableNetwork{}, Timeout: time.Minute}
-	restorer := &cellRestorer{streamLoader: newStreamLoader(options, nil, nil, nil), lostCell: 2, mayHaveGarbage: mayHaveGarbage}
-	_, err := restorer.readCopies(t.Context(), nil)
+// newRestorerBesideUnavailableRange returns a restorer of cell 2 that reaches no range. Its backup has objects with locations.
+func newRestorerBesideUnavailableRange(t *testing.T, admin zephyrv1connect.AdminServiceClient) *cellRestorer {
+	files := repository.Directory("../../backup/testdata/v1cluster")
+	manifest, err := backup.FindManifest(t.Context(), files, 0)
+	require.NoError(t, err)
+	options := RestoreOptions{Admin: admin, Progress: io.Discard, Loader: &importer.Loader{Network: unavailableNetwork{}, Timeout: time.Minute}}
+	return &cellRestorer{streamLoader: newStreamLoader(options, files, manifest, nil), lostCell: 2}
+}
+
+// readCopiesBesideUnavailableRange is the step of a cell's restore that asks the other ranges for copies of closed.
+func readCopiesBesideUnavailableRange(t *testing.T, mayHaveGarbage, hasNoNewCopies bool, closed ...storage.Span) error {
+	restorer := newRestorerBesideUnavailableRange(t, lostCellAdmin{incompleteCells: []uint32{3}})
+	restorer.mayHaveGarbage, restorer.HasNoNewCopies = mayHaveGarbage, hasNoNewCopies
+	_, err := restorer.readCopies(t.Context(), closed)
 	return err
 }
 
@@ -221,6 +229,36 @@ func TestCellRestoreWithGarbageNeedsEveryRangeOrAConfirmation(t *testing.T) {
 	require.NoError(t, readCopiesBesideUnavailableRange(t, true, true))
 }
 
-func TestKnownBugCellRestoreWithoutGarbageAsksNoUnavailableRangeForCopies(t *testing.T) {
-	require.NoError(t, readCopiesBesideUnavailableRange(t, false, false))
+func TestCellRestoreWithLocationsNeedsEveryRangeOrAConfirmation(t *testing.T) {
+	emptySpan := getBucketSpan("absent-bucket", keys.Objects)
+	require.ErrorContains(t, readCopiesBesideUnavailableRange(t, false, false, emptySpan, userSpan), "--confirm-no-new-copies")
+	require.NoError(t, readCopiesBesideUnavailableRange(t, false, true, userSpan))
+	require.NoError(t, readCopiesBesideUnavailableRange(t, false, false, emptySpan), "the backup has no location in that span")
+}
+
+// leaderlessAdmin lists one range, which has no leader. Cell 1 has only the node "store".
+type leaderlessAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	listed *zephyrv1.RangeStatus
+}
+
+func (a leaderlessAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	return connect.NewResponse(&zephyrv1.ListRangesResponse{Ranges: []*zephyrv1.RangeStatus{a.listed}}), nil
+}
+
+func (leaderlessAdmin) GetStatus(context.Context, *connect.Request[zephyrv1.GetStatusRequest]) (*connect.Response[zephyrv1.GetStatusResponse], error) {
+	return connect.NewResponse(&zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{{Cell: 1, Nodes: []*zephyrv1.NodeStatus{{Name: "store"}}}}}), nil
+}
+
+func TestUnavailableRangeIsRefusedBeforeTheReplacementUnlessItMigrates(t *testing.T) {
+	checkRestore := func(hasNoNewCopies bool, learners ...string) error {
+		restorer := newRestorerBesideUnavailableRange(t, leaderlessAdmin{listed: &zephyrv1.RangeStatus{
+			Cell: 1, StartKey: userStart, EndKey: []byte("0"), Voters: []string{"store"}, Learners: learners,
+		}})
+		restorer.HasNoNewCopies = hasNoNewCopies
+		return restorer.checkBeforeReplacement(t.Context())
+	}
+	require.ErrorContains(t, checkRestore(false), "--confirm-no-new-copies")
+	require.NoError(t, checkRestore(true))
+	require.NoError(t, checkRestore(false, "store-of-the-lost-cell"))
 }
