@@ -289,6 +289,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A scenario assumed that a replay takes at most 500 ms](bugs/flaky-frozen-range-scenario.md)
 - [Tests that failed by chance](bugs/flaky-tests.md)
 - [Clients that read no replies stalled the others on a slow cache](bugs/flaky-unread-objects.md)
+- [The probes for flapping links add to an overload](bugs/flap-probes-add-to-overload.md)
 - [The one store without a pause is blamed for stalling witnesses](bugs/flapping-blames-store-without-pause.md)
 - [The flag for flooded stores ended the clients' affinity in a cell of three](bugs/flood-flag-ends-affinity.md)
 - [A flood over many ranges starved a quiet account](bugs/flood-gets-share-per-range.md)

@@ -24,10 +24,14 @@ const (
 //
 // The silence of an ordinary connection may be that of slow requests. So it only starts a probe, whose pings have a
 // connection of their own. A link that has not stalled for flapWindow costs nothing.
+//
+// A loop that lacks CPU time sends no pings. An overloaded cell has silences on all links, and probing them would add to its load.
 type FlapDetector struct {
 	loop event.Loop
 	// probes is sorted by nodeID. A timer runs while it is not empty.
 	probes []*flapProbe
+	// pauses measures the lag of that timer.
+	pauses pauseMeter
 }
 
 type flapProbe struct {
@@ -46,6 +50,8 @@ func NewFlapDetector(loop event.Loop) *FlapDetector { return &FlapDetector{loop:
 // Suspect probes the link to node until it has not stalled for flapWindow.
 func (d *FlapDetector) Suspect(node *wire.Member) {
 	if len(d.probes) == 0 {
+		// The lag is unknown, and counts as high until the ticks show otherwise.
+		d.pauses = pauseMeter{tickedAt: d.loop.Now(), steadyLag: starvedLag}
 		event.Every(d.loop, TickInterval, d.tick)
 	}
 	index, isProbed := slices.BinarySearchFunc(d.probes, node.Id, func(p *flapProbe, id uint32) int { return cmp.Compare(p.nodeID, id) })
@@ -58,10 +64,14 @@ func (d *FlapDetector) Suspect(node *wire.Member) {
 
 func (d *FlapDetector) tick() (shouldRepeat bool) {
 	now := d.loop.Now()
+	d.pauses.recordTick(now)
 	d.probes = slices.DeleteFunc(d.probes, func(p *flapProbe) bool {
 		if now >= p.endsAt {
 			p.peer.Close()
 			return true
+		}
+		if d.pauses.steadyLag >= recoveredLag {
+			return false
 		}
 		if p.silentTicks++; p.silentTicks == stallTicks+1 { // The first tick has sent the ping.
 			p.stallTimes, p.endsAt = append(p.stallTimes[max(0, len(p.stallTimes)+1-flapStallCount):], now), now+flapWindow
