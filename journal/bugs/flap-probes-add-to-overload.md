@@ -19,6 +19,6 @@ The simulation had six stores with caches, four witnesses, 50 ranges, 28 sequent
 
 **Cost.** The first ping leaves about 0.5 s later, and a node with that lag finds no flapping links.
 
-**What remains.** With 90% of the CPU time lost, the cell collapses without probes too. Calls succeed again within 4 s once all the CPU time is back, but a return to a loss of 80% often did not end the collapse within 40 s. With the default timeouts, no store was declared dead and no witness revoked.
+**What remains.** With 90% of the CPU time lost, the cell collapses without probes too. Calls succeed again within 4 s once all the CPU time is back, but a return to a loss of 80% often did not end the collapse within 40 s. With the default timeouts, no store was declared dead and no witness revoked. `TestKnownBugCellThatLacksCPUTimeDeclaresRunningStoresDead` shows the needless repairs on ten of ten seeds. A test of the goodput was no use: at a loss of 90%, it ranged from 20 to 145% of that at 80% between seeds.
 
 **Test.** `TestFlapDetectorSendsNoPingsWhileItsLoopLacksCPUTime`.
