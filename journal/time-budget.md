@@ -285,3 +285,18 @@ With every seed, the bad seconds of 672658b9 were at 70 to 83 s, 185 to 220 s an
 - **Seeds 2 and 3** each had four seconds with a get p99 over 8 ms. Each store collected once, and those were the seconds 129, 132 and 139 with seed 2. With seed 3 they were 138 and 145, in which two stores collected, and second 244 has no known cause.
 - **Second 290** was bad with every seed, and is probably [the generator's collection](benchmark-generator.md#no-collection-in-a-trial).
 - **The gain in the p99 is not established.** It was 4.3 and 4.5 ms with the seeds that had 5.4 and 4.4, in single runs on different machines.
+
+**0b13af6b met the limits with one seed of three.** It alternated with short runs of 721eff7e on one more machine, whose CPU family was not recorded. In the manual, these rows replace the 300 s rows of 721eff7e and e7194f98 in the two tables above.
+
+| Build | Run | Arrivals/s | Per core | Steal | Limits | Get p50 / p99 / p99.9, ms | Write p99 / p99.9, ms | LIST p99 / p99.9, ms | Server / generator µs per op |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `721eff7e` | 20 s, seed 1 | 590,000 | 50,070 | 8.4% | **missed**, 791 errors | 2.7 / **121** / **393** | **111** / **295** | **143** / **381** | 16.7 / 18.4 |
+| `721eff7e` | 20 s, seed 2 | 590,000 | 50,110 | 0.5% | **missed** | 2.4 / **17** / **122** | **41** / **130** | **41** / **141** | 16.5 / 18.5 |
+| `721eff7e` | 20 s, seed 3 | 590,000 | 50,060 | 0.1% | **missed** | 2.3 / **16** / **127** | **36** / **130** | **37** / **141** | 16.3 / 18.1 |
+| `0b13af6b` | 300 s, seed 1 | 590,000 | 50,090 | 4.5% | **missed** | 2.5 / **23** / **77** | **65** / **186** | **62** / **160** | 17.3 / 18.8 |
+| `0b13af6b` | 300 s, seed 2 | 590,000 | 50,090 | 0.8% | met | 2.4 / 4.9 / 12 | 17 / 80 | 11 / 67 | 17.2 / 18.9 |
+| `0b13af6b` | 300 s, seed 3 | 590,000 | 50,090 | 0.7% | **missed** | 2.5 / **5.1** / 13 | 19 / 32 | 13 / 24 | 17.3 / 19.1 |
+
+- **Seed 1** had a backlog from second 21 to 37, as it had with e7194f98, and shorter ones at 68 to 76 and 270 to 286 s. The guest's CPUs waited 420 s for the host, against 63 and 41 s in the other two runs. Both times it was the build's first run on its machine and had the most steal, so these runs do not separate steal, seed and order.
+- **Seeds 2 and 3** had ten and eight seconds with a get p99 over 8 ms. Their steal was 0.8 and 0.7%, where e7194f98 had 0.1%, and they took 0.5 and 0.3 µs more server CPU per operation. Whether the host or the code raised the p99 from 4.3 and 4.5 ms is unknown.
+- **721eff7e** had one or two seconds with a get p99 of 90 to 139 ms in each of its two runs with little steal, which decide the p99 of a run of 20 s.
