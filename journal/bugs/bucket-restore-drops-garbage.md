@@ -44,6 +44,9 @@ A cell's restore asks every working range of the other cells. If its backup has 
 until a command has asked all other ranges, of which several are usually unavailable then. I have not built that.
 Two narrower cases of going back remain too. A cell's restore does not search for copies without a record. And the restore of a cluster from a partial backup removes the entries, but does not refuse an original that is live again beside its copy.
 
+An independent model-run test found one more case on real processes, in two of two runs. With two lost cells, `readCopies` takes every span that no controller lists for the other lost cell's. A surviving range whose three stores are down is unlisted too once its
+controller has restarted, so its copy is missed and the command exits with 0. The fix would skip only the spans that the root's map gives to a lost cell. It is not built, and has no test.
+
 **Tests.** `TestCellRestoreWithLocationsNeedsEveryRangeOrAConfirmation`, `TestUnavailableRangeIsRefusedBeforeTheReplacementUnlessItMigrates`,
 `TestCopyThatAClientTakesListsNoLocationOfTheOriginal`, `TestCopyThatAClientTakesListsNoLocationOfAConcurrentCopy`, `TestCellRestoreEnqueuesNoLocationOfACopy`,
 `TestCellRestoreRevivesNoObjectWhoseBytesACopyWouldFree`, `TestMovedGarbageRaisesNoVersionBeyondWhatARecoverySkips`, `TestRestoreRemovesTheGarbageThatACopyHasTakenOverDuringTheBackup`, `TestCopyOfABucketKeepsTheGarbageOfAKeyThatAClientTakes`, `TestCopyOfABucketGetsNoGarbageOfTheLocationsThatItHas`,
